@@ -88,7 +88,7 @@ The first of these [came later](input-cost.md#state-across-a-plan), as did reuse
 
 ## What is left
 
-The fixes since `5e5ee99` cost the fleet nothing that could be measured: 11.1 µs against 11.2, with the lab. [Performance](../docs/performance.md#one-body-beside-the-last-release) has one Body.
+The fixes since `5e5ee99` cost the fleet nothing that could be measured: 11.1 µs against 11.2, with the lab. [Performance](../docs/performance.md#one-body) has one Body.
 
 With long waves the profile is flat. On disk at 20 a core, the lab takes 17%, collecting and allocating 14%, runners 9%, Go's scheduler 8%, applying the log 7%, reading sockets 6%, the disk's own threads 5% and writing sockets 4%.
 An input allocates about 900 bytes: 230 in the leader stream's messages, 210 as they are received, 130 for values that outlive their entry, and 110 in Raft's messages.

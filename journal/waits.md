@@ -31,7 +31,7 @@ Every wait in the second table has a row in [the known issues](../docs/known-iss
 | [A return to a backlog](bugs/return-behind-a-backlog.md) | Refusing early, `e2172342` | `TestNewValuesFlowSoonAfterTheOnlyHostOfANeedReturns` |
 | [Far, flapping and narrow links](bugs/late-recoveries.md) | Over a dozen changes | `TestKnownMisses` |
 | [Large values on a busy path](bugs/window-mistimes-its-path.md) | Three ways to time the path, of which two are kept | `TestKnownMissesBesideLargeValues` |
-| [A merge that a source of large values goes round](bugs/merge-starved-by-bulk.md#still-open), found by tracing a late seed | One trial passed the test, and is otherwise unchecked | `TestAMergeGoesOnThoughOneOfItsSourcesAlsoGoesRoundIt` |
+| [A merge that a source of large values goes round](bugs/merge-starved-by-bulk.md#a-source-that-also-goes-round-the-merge), found by tracing a late seed | One trial passed the test, and is otherwise unchecked | `TestAMergeGoesOnThoughOneOfItsSourcesAlsoGoesRoundIt` |
 | [A single send from afar](bugs/far-single-sends.md) | A sender that stays open | `TestASingleSendFromAfarPassesACutLinkInFiveSeconds` |
 | [Megabytes of unlike keys](bugs/small-keys-travel-whole.md) | Three ways to cut the step | `TestManyUnlikeKeysTravelAsABlob` |
 | [MQTT devices on narrow links](bugs/broker-fills-narrow-links.md) | Credit is kept, and three paces lost | `TestKnownMissesOfTheBroker` |

@@ -142,4 +142,4 @@ The five seeds in that table were traced later, on the same commit.
 | 7090652 | Eight hosts lost power during a change of holders, on narrow links. Two elections and four plans followed within 5.2 s. |
 | 7082636 | Six hosts lost power at a distance. The plan came after 4.2 s. |
 | 7058818 | A leader was killed on links that large values filled. The plan came after 0.7 s, and the small values long after it. |
-| 7032451 | The links were near, and the plan came after 1.3 s. [A merge never got its turn](merge-starved-by-bulk.md#still-open). |
+| 7032451 | The links were near, and the plan came after 1.3 s. [A merge never got its turn](merge-starved-by-bulk.md#a-source-that-also-goes-round-the-merge). |
