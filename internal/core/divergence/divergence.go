@@ -48,6 +48,7 @@ func (a *Arbiter) Poll() (retire bool) {
 	}
 	a.compareContents()
 	m.Disputed = a.disputeDue != 0 && m.Due(a.disputeDue)
+	r.NoteDispute(a.disputeDue != 0 || m.Saved() != nil && m.Saved().Dispute != nil)
 	if dissent := r.Dissent(); dissent.Index != 0 {
 		if !a.told {
 			a.told = true

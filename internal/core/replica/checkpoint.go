@@ -236,7 +236,7 @@ func (r *Replica) trimLog() {
 	r.piling = r.storedBytes-r.keyedBytes > backlog
 	r.expireSnapshots()
 	keep := max(r.ledger.KeepFrom, r.log.within(max(r.storedBytes, int64(r.KeptLogBytes))))
-	if r.held { // nothing but the log can catch a holder up now
+	if r.held || r.disputed { // nothing but the log may catch a holder up now
 		keep = min(keep, r.log.within(3*LagBytes))
 	}
 	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))

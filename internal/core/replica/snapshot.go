@@ -44,6 +44,7 @@ type snapshots struct {
 	// installing is set from Raft's acceptance of a snapshot until the switch is on disk.
 	installing bool
 	held       bool
+	disputed   bool
 }
 
 type outgoing struct {
