@@ -28,6 +28,10 @@ func (m *Member) SealedBackup(done func(Image, *Error)) {
 func (m *Member) pollSealedBackups() {
 	for r, store := m.local.Replica, m.local.Blobs; len(m.sealedBackups) > 0; m.sealedBackups = m.sealedBackups[1:] {
 		done := m.sealedBackups[0]
+		if r == nil && m.config.NoStorage != "" {
+			done(nil, &Error{Code: Rejected, Reason: "this host cannot open its copy of the Body now: " + m.config.NoStorage})
+			continue
+		}
 		if r == nil || !r.Blind() || r.Installing() {
 			done(nil, &Error{Code: Rejected, Reason: "this host has no sealed copy of the Body"})
 			continue

@@ -56,6 +56,8 @@ type vault struct {
 	deferred   []deferred
 	// asks wait until the log is at rest.
 	asks []ask
+	// copies are being read, and need the log from their bases on.
+	copies []*SealedCopy
 }
 
 type deferred struct {
@@ -244,7 +246,11 @@ func (r *Replica) appendStock(dst []byte) []byte {
 func (r *Replica) pollVault() {
 	r.log.release(r.meta.commit, r.meta.commit)
 	if r.node != nil && r.log.base < r.vault.base.Index { // Raft reads each entry once more, as if to apply it.
-		r.log.trim(min(r.vault.base.Index, r.node.BasicStatus().Applied))
+		upTo := min(r.vault.base.Index, r.node.BasicStatus().Applied)
+		for _, c := range r.vault.copies {
+			upTo = min(upTo, c.base.Index)
+		}
+		r.log.trim(upTo)
 	}
 	for r.node != nil && len(r.vault.asks) > 0 && r.atRest() {
 		next := r.vault.asks[0]

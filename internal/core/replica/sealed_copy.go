@@ -33,6 +33,7 @@ type SealedCopy struct {
 	Files blob.Files
 	Blobs []blob.ID
 
+	replica  *Replica
 	body     ident.Body
 	snapshot disk.Snapshot
 	area     byte
@@ -48,18 +49,22 @@ func (r *Replica) SealedCopy() *SealedCopy {
 	if len(r.writes) > 0 {
 		return nil
 	}
-	c := &SealedCopy{body: r.vault.outline.Body, area: r.meta.area, base: r.vault.base, log: r.Storage.Log}
+	c := &SealedCopy{replica: r, body: r.vault.outline.Body, area: r.meta.area, base: r.vault.base, log: r.Storage.Log}
 	c.commit = max(min(r.meta.commit, r.log.last()), c.base.Index)
 	for index := c.commit + 1; index <= r.log.last(); index++ {
 		term, _ := r.log.Term(index)
 		c.unsettled = append(c.unsettled, term)
 	}
-	c.snapshot = r.Storage.State.Snapshot()
+	c.snapshot, r.vault.copies = r.Storage.State.Snapshot(), append(r.vault.copies, c)
 	return c
 }
 
 // Close releases the copy.
-func (c *SealedCopy) Close() { c.snapshot.Close() }
+func (c *SealedCopy) Close() {
+	c.snapshot.Close()
+	v := &c.replica.vault
+	c.replica.Owner.Post(func() { v.copies = slices.DeleteFunc(v.copies, func(other *SealedCopy) bool { return other == c }) })
+}
 
 var (
 	errEnough    = errors.New("the visitor has had enough")

@@ -23,7 +23,8 @@ type File struct {
 func (f *File) Each(visit func(key, value []byte) bool) error {
 	err := replica.Unseal(f.File.Each, f.ringFor, visit)
 	if errors.Is(err, seal.ErrNoKey) {
-		return errors.New("the copy, or some of it, was sealed for other keys; it opens with a present backup key or the identity of a present member")
+		return errors.New("the copy, or some of it, was sealed for other keys; it opens with a present backup key or the identity of a present member; " +
+			"if the backup key had just been changed, give a file with both the old key and the new")
 	}
 	return err
 }

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+func unsealWith(copied *SealedCopy, reader seal.Opener) error {
+	ringFor := func(body ident.Body) (*seal.Ring, error) { return seal.NewRing(body, reader), nil }
+	return Unseal(copied.Each, ringFor, func(_, _ []byte) bool { return true })
+}
+
+func TestASealedCopyKeepsItsLogThroughANewBase(t *testing.T) {
+	c := newTrio(t)
+	c.propose(server)
+	c.run(everything)
+	r := c.at(coop)
+	copied, base := r.SealedCopy(), r.Base()
+	c.at(server).CheckpointBytes = 1
+	for range 50 {
+		c.propose(server)
+	}
+	if c.run(everything); r.Base() == base || r.log.base > base.Index {
+		t.Fatalf("the base went from %v to %v, and the log is trimmed to %d", base, r.Base(), r.log.base)
+	}
+	testkit.Must(t, unsealWith(copied, openerOf(laptop)))
+	copied.Close()
+	if c.run(everything); r.log.base != r.Base().Index {
+		t.Fatalf("the log is still kept from %d", r.log.base)
+	}
+}
+
+// Until the base for a new audience has come, only a reader of both opens the copy.
+func TestACopyFromAmidAChangeOfKeysNeedsBoth(t *testing.T) {
+	c := newTrio(t)
+	heir := openerOf(9)
+	noBase := func(_, _ uint64, message []byte) bool { return message[0] != kindBasePart }
+	c.propose(server, c.at(server).Ledger().Encode(record.Command{Update: &record.Update{Name: "laptop", SealKey: heir.Reader()}}))
+	c.run(noBase)
+	c.propose(server)
+	c.run(noBase)
+	copied := c.at(coop).SealedCopy()
+	defer copied.Close()
+	for _, reader := range []seal.Opener{heir, openerOf(laptop)} {
+		if err := unsealWith(copied, reader); !errors.Is(err, seal.ErrNoKey) {
+			t.Errorf("a reader of half the copy got %v", err)
+		}
+	}
+	testkit.Must(t, unsealWith(copied, openerOf(server)))
+}
