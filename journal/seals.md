@@ -55,3 +55,20 @@ The simulator's stories `large-values-sealed` and `large-values-sealed-heirs` ch
 Their first failures were the stories' own: one let a pinned sender roam during a split, and one sent more than the thin link could carry.
 The guard against an old leader's orders is argued, and no story is known to need it. `e2e/coop` has the same on real hosts, and searches the holder's folder and memory.
 There a laptop that had slept through two bases led 0.3 s after it woke, and had given out a 16 MiB value after 0.8 s, over loopback with 20 ms added to the holder's messages. The conversion also passed three times with hosts that began as the release `3b4e5495`.
+
+## Review
+
+An independent reviewer (a model) read the rules on keys, large values and messages, with the host's side of them. It found no fault in the nonces, the binding or the change of keys at a removal, and no message with a value, a program or a credential. It found these, each with a test that failed first:
+
+| Find | Fix |
+|---|---|
+| A member at home adopted, unopened, any outline that called it blind. It then gave up its replica, and took the co-op's key for an owner's. | Only a member that is remote already takes an outline as it comes. |
+| A holder that had joined during a member's sleep could give that member any view as its news, or sign for a further key. Its signature could also stop a lone holder as an old image. | Its admission is signed as a blind one's. That proves only its own join, and lets it pass on only a sealed view. |
+| An outline has the hash of the last record. The leader's own had no nonce, so a guess at a member's name could be confirmed. | They have one, as members' records do. It has 47 bits, so a guess is dear and not impossible. A keyed hash would have changed how all members compare histories. |
+| A snapshot [ended a dispute](bugs/copy-ends-a-dispute.md) between the two at home. | The log is sent in its place. |
+| A new base trimmed the log under `backup`, which failed once in 36 copies under load, with "unexpected EOF". | The log is kept while a copy is read. All of 112 then succeeded. |
+
+Between a change of the backup key and the next base, the copy opens only with both keys, and `recover` now says so. Nothing shows when that time is over.
+The home still believes what the holder says of disks and histories, so one that lies can stop a Body.
+
+These passed on real hosts: recovery from 35 copies that were taken through six kills, a full disk at the co-op, and three homes on one host. So did 40 simulated seeds that changed `holders` amid faults, and three that seated the holder after a thin snapshot.

@@ -1,0 +1,12 @@
+# A copy of the leader's state ended a dispute
+
+**Found by** an independent reviewer (a model). When every simulated member began to record its key for seals, two seeds of `TestAHolderThatGoesWrongInABodysFirstSecondIsFound` no longer stopped.
+
+**How it showed.** Two holders at home had different contents, beside a blind holder. The follower fell behind while the Body was stopping, and was sent a snapshot. The two then agreed, so the Body went on with the leader's state, though that was the wrong one. The right one was gone.
+
+**Cause.** A follower gets a snapshot whenever that is smaller than the log that it has missed. That was held back for a holder that rejects a record, but not for a [difference of contents](holders-differ-unnoticed.md).
+A copy [is no second witness](stand-in-outvotes-sound-holders.md), but that rule needs a third state to oppose it.
+
+**Fix.** From the first difference until the dispute is settled, a leader takes no such shortcut, and keeps the log. To hold back all snapshots would have left no way on for an owner who gives up one holder while the third needs a copy.
+
+**Test.** `TestAHolderThatFallsBehindInADisputeKeepsItsOwnState` fails without it, and passed 30 seeds with it.
