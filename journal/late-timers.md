@@ -49,6 +49,8 @@ So the value that one late timer made counted as a later one for a timer on anot
 With each start, and each end of a pause, the leader sends every runner a `briefing.Return`: that moment, and the time of the latest value that had entered or was waiting on any connection.
 A timer that was due by then is judged by that alone. It costs one read for each stream that has a backlog, and stores nothing. It needs version 6.
 
+At first that included a timer which a later value had set for a time before the return, and one seed of the runner's random test failed.
+
 A timer that falls due later is late only if its host is slow. It is still judged by what that host has been fed, since no moment of return exists.
 A second plan in the middle of catching up is a new return, at which the values that late timers have made so far are waiting, and count.
 

@@ -285,7 +285,7 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	switch origin.Now = t.order; {
 	case u.live:
 		origin.Now = max(t.due, r.now-int64(r.Margin))
-	case !r.hasValueAfter(t.order) && !u.unseen:
+	case !r.hasValueAfter(t.order, last) && !u.unseen:
 		origin.Now = max(t.due, r.now-int64(r.Slack))
 	case r.down.From < t.order && t.order < r.down.Until:
 		origin.Now = r.down.Until
@@ -295,8 +295,9 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 
 // hasValueAfter reports whether a value was saved since a timer was due. If that was before a Return, only what the leader
 // then had counts. What this host has seen since depends on the placement, and includes what other late timers have made.
-func (r *Runner) hasValueAfter(due int64) bool {
-	if due <= r.Returned.At {
+// A timer that follows a call from after the Return was set by that, for a time that had passed.
+func (r *Runner) hasValueAfter(due int64, last *record.Origin) bool {
+	if max(due, last.Time) < r.Returned.At {
 		return due <= r.Returned.Latest
 	}
 	return due <= r.seen
