@@ -14,12 +14,10 @@ func serves(m *machine) bool { return m.process.member.Status().Majority }
 
 // awaitDispute returns once a machine has stopped for a difference of contents. No recovery is timed until resume.
 func (w *world) awaitDispute(m *machine) (resume func()) {
-	w.excused = true
-	w.review()
+	w.excuse(disputed)
 	w.await("a stop", 2*timing.AuditInterval, func() bool { return strings.Contains(m.process.member.Status().Reason, "differs") })
 	return func() {
-		w.excused = false
-		w.review()
+		w.excuse(noExcuse)
 	}
 }
 

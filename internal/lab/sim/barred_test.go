@@ -13,7 +13,7 @@ func TestUnconfirmedMembersHaveTheLogOnlyAsHoldersUntilTheyAreKept(t *testing.T)
 	play := func(w *world) {
 		founder := w.machines[0]
 		asker := w.machine(w.newest.Members[1].Name)
-		founder.retiring, w.excused = true, true // What only the others can run is refused meanwhile.
+		founder.retiring = true
 		w.review()
 		question := &record.Question{Keep: []string{asker.name}, Decider: w.newest.Members[1].ID}
 		w.command(record.Command{Retire: &record.Retire{Name: founder.name, KeepThree: true, Question: question}}, func(record.Result) {})
@@ -25,7 +25,6 @@ func TestUnconfirmedMembersHaveTheLogOnlyAsHoldersUntilTheyAreKept(t *testing.T)
 			w.command(record.Command{Update: &record.Update{Name: m.Name, Keep: true}}, func(record.Result) {})
 		}
 		w.await("a standby", 2*settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Learners) == 1 })
-		w.excused = false
 		w.review()
 	}
 	requireSeeds(t, 3, func(seed uint64) Result {

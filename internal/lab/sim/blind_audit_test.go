@@ -17,8 +17,7 @@ func differBesideABlindHolder(t *testing.T, spoil func(*world, *machine), vouche
 		wrong := without(w.members(), remote, right)[0]
 		seat := w.newest.MemberByKey(wrong.key).ReplicaID
 		spoil(w, wrong)
-		w.excused = true
-		w.review()
+		w.excuse(disputed)
 		w.await("the Body to stop", 2*timing.AuditInterval, func() bool { return right.process.member.Status().Split })
 		w.wait(history.RecoveryLimit)
 		for _, m := range []*machine{right, wrong} {
@@ -34,8 +33,7 @@ func differBesideABlindHolder(t *testing.T, spoil func(*world, *machine), vouche
 			w.wait(history.RecoveryLimit)
 			p.do(func() { p.member.Vouch(nil, w.must) })
 		}
-		w.excused = false
-		w.review()
+		w.excuse(noExcuse)
 		w.requireRecovery()
 		wrong.drive.erase()
 		on()

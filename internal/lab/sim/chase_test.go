@@ -44,8 +44,7 @@ func (w *world) returnToAFullLink(absence, limit time.Duration, choose func() *m
 	if holder == nil {
 		return
 	}
-	w.excused = true
-	w.review()
+	w.excuse(narrowLinks)
 	on, end := w.kill(holder), w.surge(50)
 	w.wait(absence)
 	w.linkRate = mbit / 4

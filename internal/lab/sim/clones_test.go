@@ -14,12 +14,11 @@ func TestClonesThatTakeTurnsOnANarrowLinkHarmNothing(t *testing.T) {
 		w.refusesClones = false
 	}
 	requireSeeds(t, 5, scripted(4, narrow, func(w *world) {
-		w.excused = true
+		w.excuse(narrowLinks)
 		destroy := w.clone(w.leader(), copiedFiles)
 		w.wait(20 * time.Second)
 		destroy()
 		w.settle()
-		w.excused = false
-		w.review()
+		w.excuse(noExcuse)
 	}))
 }

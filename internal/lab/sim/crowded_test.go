@@ -55,20 +55,20 @@ func TestAReturnOfCrowdedHostsSlowsNoOtherBody(t *testing.T) {
 }
 
 func (w *world) loseAfterAReturn() {
-	w.excuseAll(true)
+	w.excuseAll(crowdedHosts)
 	end := w.surgeAll(crowdedLoad)
 	w.endure(10*time.Second, w.kill(w.machines[0]))
 	w.wait(time.Second)
-	w.excuseAll(false)
+	w.excuseAll(noExcuse)
 	w.outlast(w.kill(w.machines[1]))
 	all(end, w.unload)()
 }
 
 func (w *world) loseUnderOverload() {
-	w.excuseAll(true)
+	w.excuseAll(crowdedHosts)
 	end := w.surgeAll(crowdedLoad)
 	w.wait(3 * time.Second)
-	w.excuseAll(false)
+	w.excuseAll(noExcuse)
 	w.outlast(w.powerCut(w.leader()))
 	all(end, w.unload)()
 }
@@ -82,7 +82,7 @@ func (w *world) returnBesideAQuietBody() {
 		return
 	}
 	quiet := w.neighbours[at]
-	w.excuseAll(true)
+	w.excuseAll(crowdedHosts)
 	var ends []heal
 	for _, b := range w.bodies() {
 		if b != quiet {
@@ -91,7 +91,7 @@ func (w *world) returnBesideAQuietBody() {
 	}
 	w.endure(5*time.Second, all(w.kill(w.machines[3]), w.kill(w.machines[4])))
 	var slowest time.Duration
-	quiet.excused = false
+	quiet.excused = noExcuse
 	for range 5 {
 		quiet.review()
 		quiet.recover()

@@ -24,7 +24,7 @@ func TestAHolderThatFallsBehindInADisputeKeepsItsOwnState(t *testing.T) {
 			wrong := w.leader()
 			right := without(w.members(), remote, wrong)[0]
 			w.addStrayKey(wrong)
-			w.excuseAll(true)
+			w.excuse(disputed)
 			w.await("a difference", 2*timing.AuditInterval, func() bool {
 				defer said.Reset()
 				return bytes.Contains(said.Bytes(), []byte("differs from another's"))

@@ -36,7 +36,6 @@ func returnToADarkDisplay(t *testing.T, then func(w *world, back *machine, on he
 			if back == nil || w.withDevices {
 				return
 			}
-			w.excuseAll(true)
 			on, end := w.kill(back), w.surge(3000)
 			w.wait(3 * time.Second)
 			end()

@@ -124,7 +124,7 @@ func (w *world) review() {
 		w.checker.Cut(w.now, outcasts...)
 	}
 	w.checker.Excuse()
-	if w.recovery = nil; w.draining || w.excused || len(w.senders) == 0 {
+	if w.recovery = nil; w.draining || w.excused != noExcuse || len(w.senders) == 0 {
 		return
 	}
 	if live := w.reliable(); len(live) > 0 {

@@ -33,7 +33,6 @@ func returnToOwnBacklog(t *testing.T, then func(w *world, back *machine)) {
 			if m == nil {
 				return
 			}
-			w.excuseAll(true)
 			on, end := w.kill(m), w.surge(3000)
 			w.wait(4 * time.Second)
 			if all(end, on)(); w.checker.Outstanding() > 3*credit.OldBacklog {

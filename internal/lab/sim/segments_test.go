@@ -27,7 +27,6 @@ func missABacklog(t *testing.T, then func(w *world, back, other *machine, on hea
 		w.tuning = body.Tuning{CheckpointBytes: 8 << 10, ChunkBytes: 4 << 10}
 	}
 	requireSeeds(t, 3, scripted(3, adjust, func(w *world) {
-		w.excuseAll(true)
 		defer w.guardCopies()()
 		mend, back := all(w.darken(), w.stallReaders()), w.follower()
 		on, end := w.kill(back), w.surge(2000)

@@ -13,6 +13,7 @@ func TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull(t *testing.T) {
 	unlessShort(t)
 	t.Parallel()
 	requireSeeds(t, 12, scripted(4, settings["catch-up-under-load"], func(w *world) {
+		w.excuse(narrowLinks)
 		w.returnUnderLoad(func() *machine { return without(w.members(), w.holders()...)[0] }, 30*time.Second, 2*settleLimit)
 	}))
 }

@@ -28,7 +28,6 @@ func (w *world) showOnDisplays() {
 // darkDisplays piles values up for outputs that have no host, and strikes as they get one and while those values are unread.
 // So the backlogs that plans forward meet elections, restarts, copies, deploys and each other.
 func (w *world) darkDisplays() {
-	w.excuseAll(true)
 	var readers []heal
 	for range 2 + w.random.IntN(2) {
 		light := w.darken()

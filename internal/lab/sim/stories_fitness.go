@@ -54,7 +54,6 @@ func (w *world) shrinkBesideLaggards() {
 		return int(w.newest.MemberByKey(a.key).ReplicaID) - int(w.newest.MemberByKey(b.key).ReplicaID)
 	})
 	laggards, leaving := followers[:2], followers[3]
-	w.excuseAll(true)
 	on := w.powerCut(laggards...)
 	w.flood()
 	w.wait(2 * time.Second)
@@ -77,7 +76,6 @@ func (w *world) shrinkBesideLaggards() {
 	}
 	w.join(leaving.offers, func() {})
 	w.wait(3 * time.Second)
-	w.excuseAll(false)
 }
 
 // electionsBeforeStandIn restarts the leader every two minutes while a holder is away.

@@ -85,14 +85,6 @@ func (w *world) capacity() (offered, delivered int) {
 	}
 }
 
-// excuseAll says whether the Bodies are free of the limit for recovery.
-func (w *world) excuseAll(excused bool) {
-	for _, b := range w.bodies() {
-		b.excused = excused
-		b.review()
-	}
-}
-
 // unload waits until nothing is owed.
 func (w *world) unload() {
 	for _, b := range w.bodies() {
@@ -105,16 +97,14 @@ func (w *world) unload() {
 	for _, b := range w.bodies() {
 		b.draining = false
 	}
-	w.excuseAll(false)
+	w.excuseAll(noExcuse)
 }
 
 // overload offers a multiple of the hosts' capacity. They must keep 90% of that, with a level backlog and
 // no new plan, and every Body must recover from a loss in time.
 func (w *world) overload(times int) {
-	w.excuseAll(true)
 	offered, capacity := w.capacity()
 	w.unload()
-	w.excuseAll(true)
 	end := w.surgeAll(times * offered)
 	plans := w.measure(4).plans
 	did := w.measure(4)
@@ -127,7 +117,6 @@ func (w *world) overload(times int) {
 	case plans+did.plans > 0:
 		w.fail("overload brought %d needless plans", plans+did.plans)
 	}
-	w.excuseAll(false)
 	on := w.kill(w.victim())
 	for _, b := range w.bodies() {
 		b.recover()
@@ -140,8 +129,6 @@ func (w *world) overload(times int) {
 func (w *world) floodedNeighbour() {
 	n := w.addNeighbour()
 	n.recover()
-	n.excused = true
-	n.review()
 	end := n.surge(10_000)
 	w.calm()
 	on := w.kill(w.victim())
@@ -157,7 +144,6 @@ func (w *world) manySenders() {
 		w.startSender(w.senders[0].input, nil)
 	}
 	w.wait(time.Second)
-	w.excuseAll(true)
 	w.linkRate = 256 << 10
 	end := w.surge(40_000)
 	w.wait(8 * time.Second)
@@ -170,10 +156,10 @@ func (w *world) manySenders() {
 // strainedHosts has every host short of time. The Bodies must slow their senders, recover from a loss
 // all the same, and take everything again afterwards.
 func (w *world) strainedHosts() {
-	w.excuseAll(true)
+	w.excuseAll(strained)
 	end := w.surgeAll(40_000)
 	w.await("senders to be slowed", settleLimit, func() bool { return w.tally().shed > 20 })
-	w.excuseAll(false)
+	w.excuseAll(noExcuse)
 	w.outlast(w.kill(w.victim()))
 	all(end, w.unload)()
 	w.wait(2 * time.Second)
@@ -191,8 +177,7 @@ func (w *world) fillDisks() heal {
 		heals = append(heals, w.leaveRoom(m, 4*headroom))
 	}
 	n.recover()
-	w.excused = true
-	w.review()
+	w.excuse(fullDisks)
 	refusals, theirs, end := w.refusals, n.refusals, w.surge(800)
 	// The program decides how much of the surge stays, and so how soon the disks are full.
 	for before, m := 0, w.machines[0]; w.refusals == refusals && m.stored() > before; {

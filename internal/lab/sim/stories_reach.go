@@ -67,7 +67,7 @@ func (w *world) farSenders() {
 	w.spreadOut(300 * ms)
 	w.kill(w.leader())() // contacts measure their distance as they begin
 	w.recover()
-	w.excused, w.clientTrip, w.doubleSends = true, 300*ms, 1<<30
+	w.clientTrip, w.doubleSends = 300*ms, 1<<30
 	w.review()
 	end := w.surge(perSecond)
 	w.wait(span)
@@ -79,7 +79,7 @@ func (w *world) farSenders() {
 	} else if offered := int64(perSecond) * int64(span/time.Second); saved < offered*9/10 {
 		w.noteMiss(fmt.Sprintf("slow-senders: %d values of %d were saved in %v", saved, offered, span), Miss{Unsaved: int(100 - 100*saved/offered)})
 	}
-	w.excused, w.clientTrip = false, 0
+	w.clientTrip = 0
 	w.wait(time.Second)
 	w.review()
 }

@@ -16,7 +16,6 @@ func (w *world) neededReturns() {
 	if len(w.members()) == 5 {
 		w.awaitFiveHolders()
 	}
-	w.excuseAll(true)
 	defer w.guardCopies()()
 	light, read := w.darken(), func() {}
 	if !w.oneIn(4) { // A host that restarts has its display again.

@@ -66,8 +66,6 @@ func (w *world) returnToANarrowLink() {
 func (w *world) catchUpUnderLoad() { w.returnUnderLoad(w.follower, 15*time.Second, settleLimit) }
 
 func (w *world) returnUnderLoad(choose func() *machine, away, limit time.Duration) {
-	w.excused = true
-	w.review()
 	on := w.kill(choose())
 	w.wait(away)
 	on()

@@ -79,7 +79,8 @@ func (a alarm) Wake(ctx component.Context, name string, _ time.Time) error {
 	return err
 }
 
-// excused returns how early a timer may be. One that spans a guess depends on the calendars at both ends.
+// excused returns how early a timer may be, since by promise 3 timers "can be early if clocks are wrong".
+// One that spans a guess depends on the calendars at both ends.
 func (a alarm) excused(setAt, off time.Duration) time.Duration {
 	switch {
 	case setAt <= a.blindAt || setAt <= a.guessedAt && off.Abs() > timeSlack/2:

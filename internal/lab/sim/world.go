@@ -130,8 +130,7 @@ type world struct {
 	busy     *machine
 	stirs    int
 	draining bool
-	// excused is set while a story judges the Body's progress itself, because the Body is full.
-	excused bool
+	excused  excuse
 }
 
 // habits are drawn once for each run, so that runs differ in kind and not only in detail.
