@@ -50,18 +50,20 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
 	answer = wire.AppendInt(answer, log.LastEntered())
 	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Lasting: s.Lasting}
-	upstream := survey{s, stops, stops.Find(log), map[int]record.Origin{}}
+	upstream := survey{s, stops, stops.Find(log), stops.Downstream(), map[int]record.Origin{}}
 	for in.More() {
 		c := in.Small()
 		if c >= len(log.Graph.Nodes) {
 			return nil, false
 		}
-		told, seen := upstream.elsewhere(c)
+		told, timers, seen := upstream.elsewhere(c)
 		if s.Await != nil {
 			told.Lower(record.Through(s.Await(c)))
 		}
 		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
-		answer = appendWaits(answer, upstream.waits, c, log.Graph)
+		if answer = appendWaits(answer, upstream.waits, c, log.Graph); log.Graph.Language >= graph.ChoicesSince {
+			answer = appendResume(wire.AppendInt(answer, timers), upstream.waits, c)
+		}
 	}
 	return answer, in.Err() == nil
 }
@@ -76,25 +78,29 @@ type survey struct {
 	Source
 	stops stall.Stops
 	waits stall.Waits
+	// downstream is that of the stops.
+	downstream []bool
 	// waiting remembers the origin of the first value on an edge, since each look may take the disk.
 	waiting map[int]record.Origin
 }
 
-// elsewhere returns the earliest origin that is on its way to a component where its host cannot see it, and the
-// time of the latest that it met. It leaves out what cannot go on for now, which the waits allow for.
-func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
+// elsewhere returns the earliest origin that is on its way to a component where its host cannot see it, the time up to which
+// the timers there have fired, and that of the latest value that it met. It leaves out what cannot go on for now, which the waits allow for.
+func (s survey) elsewhere(c int) (earliest record.Origin, timers, seen int64) {
 	type place struct {
 		c int
-		// beyond is set from another host on, or from a component that does not run. While there are waits it is set for all
-		// that are upstream, since a value that is still on its way may yet be parked, and hold up more.
+		// beyond is set from another host on. Behind a component that does not run it is set for all that are upstream,
+		// since a value that is still on its way may yet be parked, and one may still be parked by an earlier answer.
 		beyond bool
 	}
-	log, earliest := s.Speculative, record.Through(s.Now)
+	log, earliest, timers := s.Speculative, record.Through(s.Now), s.Now
+	mayPark := len(s.waits.Values) > 0 || s.downstream != nil && s.downstream[c]
 	visited := map[place]bool{}
 	for queue := []place{{c: c}}; len(queue) > 0; queue = queue[1:] {
 		at, node, stopped := queue[0], log.Graph.Nodes[queue[0].c], s.stops.Has(queue[0].c)
 		if origin, known := stall.BeforeTimers(log, at.c); known && at.beyond && !stopped && !s.waits.Timers[at.c].Begun {
 			earliest.Lower(origin)
+			timers = min(timers, origin.Time)
 		}
 		if at.beyond && !stopped && s.isUnwound(at.c) {
 			earliest.Lower(record.Through(log.Beginning(at.c) - 1))
@@ -114,12 +120,12 @@ func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 				earliest.Lower(origin)
 			}
 			from := log.Graph.Streams[stream].Owner
-			if next := (place{from, at.beyond || !s.isHere(from) || s.stops.Has(from) || len(s.waits.Values) > 0}); from != at.c && !visited[next] {
+			if next := (place{from, at.beyond || !s.isHere(from) || s.stops.Has(from) || mayPark}); from != at.c && !visited[next] {
 				visited[next], queue = true, append(queue, next)
 			}
 		}
 	}
-	return earliest, seen
+	return earliest, timers, seen
 }
 
 // isUnwound reports whether a component is a clock, or emits a first value, and has yet to take its first step. It may have emitted on its host meanwhile.
@@ -155,6 +161,15 @@ func appendWaits(dst []byte, waits stall.Waits, c int, g *graph.Graph) []byte {
 			wait, found = waits.Presents[edge]
 			add(wait, found)
 		}
+	}
+	return dst
+}
+
+// appendResume encodes the turn that a component's timers go ahead of, if they do not wait.
+func appendResume(dst []byte, waits stall.Waits, c int) []byte {
+	turn, found := waits.Resumes[c]
+	if dst = wire.AppendBool(dst, found); found {
+		dst = new(turn.Origin()).Append(dst)
 	}
 	return dst
 }

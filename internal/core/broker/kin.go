@@ -198,7 +198,7 @@ func (b *Broker) publishInOrder(lane []*session, coming []underway) (changed boo
 		if !p.waits && b.publishNext(s) {
 			line(s)
 		} else {
-			left = append(left, underway{b.originOf(&p.chunks[0]), p.component, p.component})
+			left = append(left, underway{b.originOf(&p.chunks[0]), p.component, p.component, false})
 		}
 	}
 	return changed

@@ -14,13 +14,14 @@ import (
 type underway struct {
 	origin     record.Origin
 	at, behind int
+	timer      bool
 }
 
 // underwayTo returns, oldest first, what the outputs of a family may have to wait for.
 func (b *Broker) underwayTo(family []*session) (all []underway) {
 	for _, c := range family[0].Port.beside {
 		for behind, origin := range b.program.Underway(c) {
-			all = append(all, underway{origin, c, behind})
+			all = append(all, underway{origin, c, behind, behind == c})
 		}
 	}
 	for _, s := range family {
@@ -33,7 +34,7 @@ func (b *Broker) underwayTo(family []*session) (all []underway) {
 		if len(p.chunks) > 0 && origin.Compare(new(b.originOf(&p.chunks[0]))) < 0 {
 			origin = b.originOf(&p.chunks[0])
 		}
-		all = append(all, underway{origin, p.component, p.component})
+		all = append(all, underway{origin, p.component, p.component, false})
 	}
 	slices.SortStableFunc(all, func(x, y underway) int { return x.origin.Compare(&y.origin) })
 	return all
@@ -71,11 +72,12 @@ func (b *Broker) olderThanNext(p *port, all []underway) (at int, waits bool) {
 	if stall.InFuture(next.Time, b.facts.Time) { // To wait for the timers before that could take years.
 		return 0, false
 	}
+	due := next.Due() // A timer that was due earlier may go ahead of the same turn.
 	for _, u := range all {
-		if u.origin.Compare(&next) >= 0 {
+		if u.origin.Compare(&due) >= 0 {
 			break
 		}
-		if kin.Awaits(p.component, u.at, u.behind, u.origin.Turn() == next.Turn()) {
+		if (u.timer || u.origin.Compare(&next) < 0) && kin.Awaits(p.component, u.at, u.behind, u.origin.Turn() == next.Turn()) {
 			return u.at, true
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -78,7 +77,10 @@ func (o *Origin) Compare(other *Origin) int {
 	if o.Seq != other.Seq {
 		return cmp.Compare(o.Seq, other.Seq)
 	}
-	return cmp.Or(cmp.Compare(o.Tie, other.Tie), cmp.Compare(o.Depth, other.Depth), strings.Compare(o.Path, other.Path))
+	if o.Tie != other.Tie {
+		return cmp.Compare(o.Tie, other.Tie)
+	}
+	return o.compareInTurn(other)
 }
 
 // Lower makes o the earlier of the two.

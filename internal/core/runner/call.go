@@ -92,7 +92,7 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 		c.unit.branches = c.unit.firstBranch(&origin)
 	}
 	if c.unit.touch(); c.origin.Seq != record.BeginSeq {
-		if c.unit.clock = max(c.origin.Now, c.unit.clock); !origin.IsPassing() && (place > 0 || !c.unit.mixed || !c.unit.fine) {
+		if c.unit.clock = max(c.origin.Now, c.unit.clock); !origin.IsPassing() && (place > 0 || !c.unit.mixed && !origin.IsAhead() || !c.unit.fine) {
 			c.unit.last = origin
 		}
 	}

@@ -89,6 +89,8 @@ type world struct {
 	paused []int
 	// lasting is set if those pauses will not end as backlogs are worked off.
 	lasting bool
+	// slowToHold is set while the leader has yet to notice that a paused component has gone on.
+	slowToHold bool
 	// frozen is set while a host of the plan is left out of sites. Others then ask about it again and again, so only time ends their pauses.
 	frozen bool
 
@@ -140,7 +142,7 @@ func (w *world) propose(record []byte, saved func()) record.Result {
 		w.Fatal(rejection)
 	}
 	w.log = append(w.log, proposal{record, w.now, saved})
-	if w.takenByPaused() != before {
+	if w.takenByPaused() != before && !w.slowToHold {
 		w.pause(w.paused...)
 	}
 	return result

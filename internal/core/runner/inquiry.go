@@ -17,6 +17,8 @@ const longestPause = 100 * time.Millisecond
 type inquiry struct {
 	// Nothing before told was then on its way to it, but for what the answer promised.
 	told record.Origin
+	// The timers in front of it had fired up to toldTimers.
+	toldTimers int64
 	// inquires is set from its first question on, and asking while one is out.
 	inquires, asking bool
 	pause            time.Duration

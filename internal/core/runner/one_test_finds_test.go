@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
@@ -90,9 +89,7 @@ func TestNoValuePassesAJoinThatWasToldToWait(t *testing.T) {
 
 // See journal/bugs/path-falls-behind-a-timer.md.
 func TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "panel has 100 1 2 200") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, `input "door" { type = int }; watchdog "dog" {; from = door; for = "10s";};
 		map "quiet" {; from = dog; to = value ? 100 : 200;}; output "panel" { from = [door, quiet] }`)
 	o.without("door")

@@ -55,6 +55,8 @@ type standing struct {
 	unseen bool
 	// timersUntil, unless nil, is the last origin at which a timer may fire meanwhile.
 	timersUntil *record.Origin
+	// resume, unless nil, begins the first turn in which anything that is stuck can come out of it.
+	resume *record.Origin
 	// blocked is set while it waits for something older.
 	blocked bool
 	// walk is the last that passed here.
@@ -137,6 +139,9 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 	}
 	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
 	if !u.mixed && origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
+		if origin.IsAhead() && origin.SharesTurn(&u.last) {
+			return u.staysAhead(origin)
+		}
 		origin = origin.Behind(&u.last)
 	}
 	return origin
@@ -170,7 +175,7 @@ func (in *inlet) queue() {
 	branch, _ := in.branches.At(in.cursor + 1)
 	in.head = first.After(in.cursor + 1 - first.First)
 	in.forks.Follow(&in.head, branch)
-	if in.until != nil && in.head.Compare(in.until) > 0 {
+	if in.until != nil && (in.head.Compare(in.until) > 0 || in.until.SharesTurn(&u.last) && u.straggles(&in.head)) {
 		in.queued = false
 		return
 	}
@@ -214,13 +219,17 @@ func (u *unit) choose() (next choice, any bool) {
 		if next.timer, next.inlet, next.limit = t, nil, first; u.yielding && t.order < u.deployed {
 			next.limit.Lower(u.deploy())
 		}
-		if first.Lower(u.originOf(t, &u.last)); u.instance.Paced {
+		// A timer that only sets the pace waits for nothing, unless its values would so push earlier ones out of their places.
+		if first.Lower(u.originOf(t, &u.last)); u.instance.Paced && (!u.fine || r.graph.Language < graph.ChoicesSince) {
 			return next, true
 		}
 	} else if next.inlet == nil {
 		return next, false
 	} else if len(u.waiting) > 1 {
 		next.limit = u.waiting[1].head
+	}
+	if next.inlet != nil && u.straggles(&first) {
+		first = u.finishTurn(&next)
 	}
 	if next.inlet != nil && next.inlet.leadsToPresents() {
 		next.limit.Lower(u.deploy())
@@ -231,6 +240,9 @@ func (u *unit) choose() (next choice, any bool) {
 		next.limit.Lower(*u.timersUntil)
 	}
 	careful := next.timer != nil || u.judged || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
+	if u.awaitsTimers(&first, &next.limit) {
+		return next, false
+	}
 	any = !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
 	if beside != nil && next.inlet == beside {
 		next.limit = beside.head
@@ -266,7 +278,7 @@ func (u *unit) isFirst(first, limit *record.Origin, careful bool) bool {
 // isOverdue reports whether a due timer goes before a value.
 func (u *unit) isOverdue(order int64, value *record.Origin) bool {
 	if u.live {
-		return order <= value.Time
+		return order <= value.Due().Time
 	}
 	return order <= value.Now
 }
@@ -275,6 +287,9 @@ func (u *unit) isOverdue(order int64, value *record.Origin) bool {
 func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	r := u.runner
 	origin := record.Origin{Time: t.order, Seq: record.TimerSeq, Tie: uint64(u.index) << 32}
+	if last.IsAhead() {
+		last = new(last.Due())
+	}
 	if origin.Compare(last) <= 0 {
 		origin = record.Origin{Time: last.Time, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
 		if last.Seq > 0 { // those that one value has left overdue go by when they were due, and then by component

@@ -3,6 +3,7 @@ package runner
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -40,7 +41,7 @@ func (r *Runner) noteStops(paused []int) {
 			continue
 		}
 		u.wary = mayWait(c, u.meets)
-		u.told, u.timersUntil = record.FirstOrigin, nil
+		u.told, u.toldTimers, u.timersUntil, u.resume = record.FirstOrigin, 0, nil, nil
 		for i := range u.inlets {
 			u.inlets[i].goUntil(nil)
 			u.inlets[i].presentsUntil = nil
@@ -74,5 +75,9 @@ func (u *unit) readWaits(in *wire.Reader) {
 		if u.inlets[i].goUntil(next()); u.runner.graph.Language >= stall.PresentsSince {
 			u.inlets[i].presentsUntil = next()
 		}
+	}
+	if u.runner.graph.Language >= graph.ChoicesSince {
+		u.toldTimers = in.Int()
+		u.resume = next()
 	}
 }

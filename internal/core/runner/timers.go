@@ -142,6 +142,7 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	ended := origin.Noted(u.runner.Plan.Epoch)
+	origin = u.placeAhead(origin, last, next)
 	origin.Lower(*next)
 	origin.Now = now
 	if u.live && !u.instance.Paced { // It speaks of the present.

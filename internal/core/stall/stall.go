@@ -84,7 +84,11 @@ type Wait struct {
 }
 
 // Waits has the waits of values and of withheld present values, by edge, and of timers, by component.
-type Waits struct{ Values, Presents, Timers map[int]Wait }
+type Waits struct {
+	Values, Presents, Timers map[int]Wait
+	// Resumes has, by component, the first turn in which anything that is stuck can come out of it.
+	Resumes map[int]record.Turn
+}
 
 // stuck is a value or timer that cannot go on until the component cause runs again.
 type stuck struct {
@@ -120,7 +124,8 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), shape.Funnels(s.Graph.Components), shape.Ways(s.Graph.Components), make([][]stuck, n)}
+	none := Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}, map[int]record.Turn{}}
+	f := search{s, none, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), shape.Funnels(s.Graph.Components), shape.Ways(s.Graph.Components), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -148,10 +153,12 @@ func (f *search) findSources(c int) {
 func (f *search) visit(c int) {
 	spec, edges := &f.Graph.Components[c], f.links(c)
 	if spec.Edge == shape.Effect && f.holdsUp(c) { // Only its answers go on.
-		f.passOn(c, f.stuckAt(c, nil))
+		answers := f.stuckAt(c, nil)
+		f.findResume(c, nil, answers)
+		f.passOn(c, answers)
 		return
 	}
-	var all []stuck
+	var all, own []stuck
 	for _, edge := range edges {
 		for _, s := range f.owed[f.writer(edge)] {
 			s.edge = edge
@@ -160,7 +167,8 @@ func (f *search) visit(c int) {
 	}
 	switch {
 	case f.holdsUp(c):
-		all = append(all, f.stuckAt(c, edges)...)
+		own = f.stuckAt(c, edges)
+		all = append(all, own...)
 	case f.Has(c):
 		return
 	default:
@@ -169,6 +177,7 @@ func (f *search) visit(c int) {
 		f.holdTimers(c, all)
 	}
 	if spec.Edge != shape.Effect {
+		f.findResume(c, edges, own)
 		f.passOn(c, all)
 	}
 }
@@ -238,7 +247,7 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 				continue
 			}
 			wait := Wait{After: all[first].origin, For: all[first].cause}
-			if origin, waits := f.log.Waiting(edge); waits && origin.Compare(&wait.After) > 0 {
+			if origin, waits := f.waitingFor(edge, &wait.After); waits && origin.Compare(&wait.After) > 0 {
 				wait.Begun, all = true, append(all, stuck{origin, wait.For, f.writer(edge), edge, all[first].passable})
 			}
 			f.Values[edge] = wait

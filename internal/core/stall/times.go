@@ -13,7 +13,7 @@ const StaleAfter = time.Second
 // NowBefore returns the Now of an origin that next may follow. A late clock or spaced value has seen the present, but
 // must not make the values that waited behind it do so.
 func NowBefore(origin, next *record.Origin, clock *view.Clock) int64 {
-	if origin.Now <= origin.Time {
+	if origin.Now <= origin.Time || origin.IsAhead() {
 		return origin.Now
 	}
 	bornLate := clock.Corrected(origin.Birth.At, origin.Birth.Epoch)-int64(StaleAfter) > origin.Time

@@ -29,7 +29,7 @@ func (j *Judge) checkPublished(payloads []int64) {
 			return
 		}
 		// The log does not say what was stopped as the broker took it.
-		later := &call{component: from.component, number: from.number, placed: placed{from.at(j.clock), j.runners, from.first}, cause: from}
+		later := &call{component: from.component, number: from.number, placed: placed{from.at(j.clock), j.runners, from.first}, cause: from, ahead: from.ahead}
 		later.stopped, later.away = j.everStopped, j.everAway
 		j.Trace(j.name(from.component), "is published", later)
 		j.checkMeetingInBroker(published, later)
@@ -46,7 +46,7 @@ func (j *Judge) checkPublished(payloads []int64) {
 func (j *Judge) checkMeetingInBroker(published []*call, later *call) {
 	laters := j.carriers(j.ancestry(later.cause))
 	for _, first := range slices.Backward(published[max(0, len(published)-recentCalls):]) {
-		if first.component == later.component {
+		if first.component == later.component || j.isAheadOf(first, later) {
 			continue
 		}
 		if parted, _ := lastShared(j.carriers(j.ancestry(first.cause)), laters); parted == nil {

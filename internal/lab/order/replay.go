@@ -48,8 +48,8 @@ type call struct {
 	overtaken, passed bool
 	// clock is the Body's, as it was then.
 	clock *view.Clock
-	// behindTimer is set if that was for a timer which did not wait for it.
-	behindTimer bool
+	// ahead is set if it stems from a timer that did not wait, and is the turn that the timer went ahead of.
+	ahead *placed
 	// stopped lists the components that were paused or had no host, and away the latter.
 	stopped, away []int
 	present       int64
@@ -168,6 +168,9 @@ func (j *Judge) take(told runner.Testimony) {
 	in.waiting, in.taken = in.waiting[1:], in.taken+1
 	made := j.newCall(told, told.Input, v.at(j.clock), v.first)
 	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))
+	if v.from != nil {
+		made.ahead = v.from.ahead
+	}
 	if born := told.Origin.Birth; born.At == made.Birth.At && j.runnersOf[born.Epoch] == j.runnersOf[made.Birth.Epoch] {
 		made.Birth.Epoch = born.Epoch // Epochs that share their runners have the same time.
 	}
@@ -186,7 +189,8 @@ func (j *Judge) ring(told runner.Testimony) {
 		j.failf(c, "fires the timer %q, but a case has %+v", *told.Timer, timers)
 		return
 	}
-	t := timers[0]
+	t, place := timers[0], told.Origin
+	told.Origin = place.Due()
 	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told), t.Noted)
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
 	// After two outages, calls from between them can have moved past a timer from before both.
@@ -197,7 +201,9 @@ func (j *Judge) ring(told runner.Testimony) {
 	}
 	made.Birth = t.Late.Birth(ended)
 	j.checkTimerTime(made, t, told)
-	j.shareNextPlace(made, t, told)
+	if j.shareNextPlace(made, t, told); place.IsAhead() {
+		j.noteAhead(made, place.Turn().Origin())
+	}
 	j.Tally["timers"]++
 	j.make(made, trial.Call{Timer: &t, Now: told.Now, Margin: told.Margin})
 }

@@ -13,9 +13,6 @@ import (
 
 // These are the rules of docs/order.md on which call may go first. Each way in which a call may pass another names its rule.
 
-// BehindATimer counts, in a Tally, the times that an open bug has swapped two paths. See journal/bugs/path-falls-behind-a-timer.md.
-const BehindATimer = "paths that fell behind a timer"
-
 // recentCalls is how far back a call is held against those that do not belong after it.
 const recentCalls = 40
 
@@ -103,10 +100,13 @@ func (j *Judge) checkOrder(later *call) {
 		if len(p.calls)-i > recentCalls && new(first.highest.at(j.clock)).Compare(&later.Origin) <= 0 {
 			break
 		}
+		if j.isAheadOf(first, later) {
+			p.free = true
+			continue
+		}
 		if belongsAfter {
 			later.overtaken, p.free = true, true
 			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass) || j.hasGoneRound(first, later)
-			later.behindTimer = later.behindTimer || j.isTimersWork(first, later)
 		}
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
 			p.free, later.overtaken = true, true
@@ -138,23 +138,8 @@ func isAfter(clock *view.Clock, a, b *call) bool {
 	return one.Compare(&other) > 0
 }
 
-// isTimersWork reports whether a call that has gone before another is a timer's, or stems from one that did not wait.
-func (j *Judge) isTimersWork(first, later *call) bool {
-	return first.rings || slices.ContainsFunc(j.ancestry(first), func(c *call) bool { return c.rings && j.isExempt(c, j.ancestry(later)) })
-}
-
 func (j *Judge) breach(first, later *call, deed, rule string) {
-	// The timer's value can also pass one that is held up on another path.
-	didNotWait := func(c *call) bool {
-		return c.rings && slices.ContainsFunc(c.stopped, func(s int) bool {
-			return j.parts[c.component].upstream[s] && (j.graph.Components[s].Edge == shape.Input || !slices.Contains(c.away, s))
-		})
-	}
-	if slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) || slices.ContainsFunc(j.ancestry(first)[1:], didNotWait) {
-		j.Tally[BehindATimer]++
-	} else {
-		j.failf(later.component, "has %v, but %s %v first, though %s", later, deed, first, rule)
-	}
+	j.failf(later.component, "has %v, but %s %v first, though %s", later, deed, first, rule)
 }
 
 // source is the component at which a call's value began, or the one that set its timer did.
@@ -280,12 +265,23 @@ func (j *Judge) hasGoneRound(first, later *call) bool {
 	return false
 }
 
+// finishesTurn reports whether a call is of a turn that its component began while another was stopped. By rule 1, the rest of that comes next.
+func (j *Judge) finishesTurn(made *call, stopped int) bool {
+	calls := j.parts[made.component].calls
+	for i := made.number - 1; i >= 0 && i < len(calls) && j.shareATurn(calls[i], made); i-- {
+		if slices.Contains(calls[i].stopped, stopped) {
+			return true
+		}
+	}
+	return false
+}
+
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
 func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	p, began := j.parts[first.component], ancestry[len(ancestry)-1].component
 	// Nothing waits for a clock or a loop that is stopped, or for the first call of a component that has never run.
 	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq {
-		return slices.Contains(first.stopped, began)
+		return slices.Contains(first.stopped, began) || j.finishesTurn(first, began)
 	}
 	// In a full Body, timers may be what makes room.
 	if first.rings && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && !slices.Contains(first.away, s) }) {

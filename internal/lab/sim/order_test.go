@@ -30,7 +30,6 @@ func TestOneOrder(t *testing.T) {
 	var mu sync.Mutex
 	var next atomic.Uint64
 	var players sync.WaitGroup
-	var known []uint64
 	tally, failed := order.Tally{}, 0
 	next.Store(first)
 	for range runtime.GOMAXPROCS(0) {
@@ -43,9 +42,6 @@ func TestOneOrder(t *testing.T) {
 						tally[name] += count
 					}
 				}
-				if result.Order[order.BehindATimer] > 0 {
-					known = append(known, seed)
-				}
 				if result.Failure != "" {
 					failed++
 					t.Errorf("seed %d: %s", seed, result.Failure)
@@ -55,6 +51,5 @@ func TestOneOrder(t *testing.T) {
 		})
 	}
 	players.Wait()
-	t.Logf("%d seeds showed the known bug of a path that falls behind a timer: %v", len(known), known)
 	t.Logf("%d of %d seeds failed; they had %v", failed, last+1-first, tally)
 }

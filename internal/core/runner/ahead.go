@@ -1,0 +1,44 @@
+package runner
+
+import "github.com/hearthnet/bodyline/internal/core/record"
+
+// A timer that does not wait for what is stuck goes ahead of its turn, so that all which is stuck keeps its place on every path.
+// See journal/bugs/path-falls-behind-a-timer.md.
+
+// placeAhead returns the origin of a timer that follows a call of the origin last, and goes before one of the origin next.
+func (u *unit) placeAhead(due record.Origin, last, next *record.Origin) record.Origin {
+	turn := due
+	if u.fine && u.resume != nil {
+		if turn = *u.resume; !u.mixed && turn.Compare(new(last.Turn().Origin())) < 0 {
+			turn = turn.Behind(last)
+		}
+	}
+	if next.IsAhead() && due.Compare(new(next.Due())) < 0 {
+		turn.Lower(next.Turn().Origin())
+	}
+	if turn.Compare(&due) >= 0 {
+		return due
+	}
+	return due.Ahead(turn.Turn())
+}
+
+// staysAhead returns the place of what is ahead of a turn that the unit has reached. To go behind would split that turn.
+func (u *unit) staysAhead(origin record.Origin) record.Origin {
+	if !u.last.IsAhead() {
+		return origin
+	}
+	return origin.Behind(new(u.last.Due())).Ahead(u.last.Turn())
+}
+
+// awaitsTimers reports whether a timer that was due before the one from which first stems may yet go ahead too. If so, the unit is woken.
+func (u *unit) awaitsTimers(first, limit *record.Origin) bool {
+	if !first.IsAhead() || !u.wary {
+		return false
+	}
+	if u.toldBound(); u.toldTimers < first.Due().Time {
+		u.ask()
+		return true
+	}
+	limit.Lower(*first)
+	return false
+}

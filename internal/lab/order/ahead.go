@@ -1,0 +1,56 @@
+package order
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// By rule 4, a timer that does not wait for what is stuck goes ahead of it, on all paths. No value changes its place for that.
+
+// noteAhead follows a timer that has gone ahead of a turn, which must be no earlier than what can have been stuck.
+func (j *Judge) noteAhead(made *call, turn record.Origin) {
+	p := j.parts[made.component]
+	made.ahead, p.free = &placed{Origin: turn, epoch: j.runners}, true
+	j.Tally["timers that went ahead"]++
+	for _, in := range p.inlets { // It goes before what another such timer has emitted.
+		if len(in.waiting) > 0 && in.waiting[0].from != nil && in.waiting[0].from.ahead != nil {
+			return
+		}
+	}
+	for _, stopped := range made.stopped {
+		if p.upstream[stopped] && j.hasHadSince(stopped, turn.Time, made.present-leeway) {
+			return
+		}
+	}
+	j.failf(made.component, "has its timer %v go ahead of %v, though nothing so early is stuck", made, moment(turn.Time))
+}
+
+// hasHadSince reports whether a value or timer from a time or before is at a component. One that was paused may have just gone on a little.
+func (j *Judge) hasHadSince(c int, at, since int64) bool {
+	p := j.parts[c]
+	isEarly := func(what placed) bool {
+		return what.at(j.clock).Time <= at
+	}
+	waits := func(in *inlet) bool {
+		return slices.ContainsFunc(in.waiting, func(v *value) bool {
+			return isEarly(v.placed) || v.from != nil && v.from.ahead != nil && isEarly(*v.from.ahead)
+		})
+	}
+	timers := j.replay.Timers(c)
+	return slices.ContainsFunc(p.inlets, waits) || len(timers) > 0 && timers[0].Due <= at ||
+		slices.ContainsFunc(p.calls, func(made *call) bool { return made.present >= since && isEarly(made.placed) })
+}
+
+// isAheadOf reports whether first stems from such a timer, and later from the turn that it went ahead of or a later one.
+// Timers that went ahead of one turn keep their order.
+func (j *Judge) isAheadOf(first, later *call) bool {
+	if first.ahead == nil || first.ahead == later.ahead {
+		return false
+	}
+	turn, other := first.ahead.at(j.clock), later.at(j.clock)
+	if later.ahead != nil {
+		return turn.Compare(new(later.ahead.at(j.clock))) < 0
+	}
+	return turn.Compare(&other) <= 0
+}
