@@ -39,7 +39,8 @@ Each fix has a test in `runner/one_test_finds_test.go` that failed before, excep
 | 2 of 10,000 | Paths swapped behind a join that needs no choice | It counted on the common source being stuck too, which a `filter` can prevent. |
 | 1 of 10,000 | The same, where no join in front let others pass | The first fix waited only for the stopped component's own sources. Such a join now waits for all. |
 | 1 of 10,000 | Paths swapped after a plan, behind timers that shared a late value's place | The count of what they had emitted there began again. |
-| About 1 of 200 | [A path falls behind a timer that did not wait](bugs/path-falls-behind-a-timer.md) | This is open. |
+| About 1 of 200 | [A path falls behind a timer that did not wait](bugs/path-falls-behind-a-timer.md) | Such a timer now goes ahead of what is stuck, on every path. |
+| 5 of 20,000 | [Rarer swaps](bugs/rare-swaps-in-the-one-test.md) | Three had causes of their own. |
 
 Three things that the manual did not say are now in it. What a spaced `delay` emits has a source of its own. Nothing waits for the start value of a component that has never had a host. And any late value's time counts as no later than that of a backlog it meets, not only a clock's.
 About thirty other differences were mistakes of the judge's, most of them about times that an outage had moved.
@@ -48,18 +49,18 @@ About thirty other differences were mistakes of the judge's, most of them about 
 
 Each took about three minutes on 32 busy cores, and had about 9.4 million calls. Failures include the judge's own mistakes, and the last column is apart from them.
 
-| First seed | Commit | Failed | Showed the open bug |
+| First seed | Commit | Failed | Showed a path behind a timer |
 |---|---|---|---|
 | 100001 | `5a8724ac` | 33 | 54 |
 | 300001 | `d8cc5f93` | 10 | 59 |
 | 400001 | `78752a64` | 4 | 58 |
 | 500001 | `879166b5` | 3 | 45 |
 
-A run from 200001, between the first two, had at least 25 failures. One of the last three was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are open.
+A run from 200001, between the first two, had at least 25 failures. One of the last three was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are fixed.
 
 ## Broken runners
 
-Eight are among the simulator's mutants. These are the first seeds that caught each, when they were added.
+Nine are among the simulator's mutants. These are the first seeds that caught each, when they were added.
 
 | Mutant | Seed |
 |---|---|
@@ -75,7 +76,6 @@ Eight are among the simulator's mutants. These are the first seeds that caught e
 ## What it does not show
 
 - The log does not say which pauses were lasting, so any timer may pass a paused component. Nor does it say what was stopped as the broker took a value.
-- A swap counts as the open bug if a timer on either path fired while an input in front of it had no host, or a component there was paused. That can hide another bug in those runs.
 - It trusts `view.Clock` to correct times, and the kinds to do their work, since both sides use them.
 - Deploys change only needs. No call fails, no program has a device, a schedule or a history, and no run starts from a stored folder or an older version.
 - The case's own `away` is still checked by `TestACaseWithAnAbsenceGivesWhatABodyDoes`.

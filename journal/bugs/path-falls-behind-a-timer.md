@@ -1,20 +1,28 @@
-# A path falls behind a timer that did not wait
+# A path fell behind a timer that did not wait
 
 **Found by** [the simulator's test of order](../one-test.md), in about one seed of two hundred.
 
-**How it shows.** A door reaches a panel directly, and also through a `watchdog`. Its input has no host, so two values are stuck, and the watchdog reports silence.
-When the input returns, the panel gets both direct values first, and only then the watchdog's answer to the first. A case has that answer between them.
+**How it showed.** A door reached a panel directly, and also through a `watchdog`. Its input had no host, so two values were stuck, and the watchdog reported silence.
+When the input returned, the panel got both direct values first, and only then the watchdog's answer to the first.
 
-**Cause.** Two sorts of timer do not wait for a stuck value: those behind an input without a host that lead to no comparison, and those behind a pause that only timers may end.
-The timer's value goes on with the time at which it was due. A connection's origins must never go back, so the values that come later take their places behind it. Those on the source's other paths keep theirs.
+**Cause.** Some timers do not wait for a stuck value: those behind an input without a host, those behind a lasting pause, and those that serve other sources too.
+The timer's value went on with the time at which it was due. A connection's origins must never go back, so the stuck values later took their places behind it. Those on the source's other paths kept theirs.
 
-**Tests.** `TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait` is marked to fail. The simulator's judge counts such swaps apart, and its test lists the seeds that have any.
+**Fix.** From language 6, the leader tells a component the first turn in which anything that is stuck can come out of it, allowing for the joins that have let others pass.
+A timer that does not wait goes *ahead* of that turn, so no value has to move. Its origin has the turn, and also when it was due, which orders such timers among themselves.
+A meeting takes such a value only once all timers in front of it that were due earlier have fired. For that the leader gives a second bound, and the broker reads the log.
+A component that is already in that turn leaves the value ahead of it, since to move it behind would split the turn.
 
-**Still open.** These were argued, and not built.
-
-| Option | Why not |
+| Other option | Why not (argued, not built) |
 |---|---|
-| The timer waits if its source's paths meet again | A full Body whose room only that timer can make would never go on. |
+| The timer waits if its source's paths meet again | A full Body whose room only that timer can make would never go on, and a watchdog would be silent. |
+| `check` asks the author | A lasting pause can stop any component, so it would refuse every diamond with a timer. |
 | The stuck component moves its whole backlog behind the timer | A gate that has waited for a stuck "disarm" would take a later door first. |
-| The timer's value is marked as passing, as at an open join | The mark is set whenever anything upstream is stopped, so timers would also pass values that are only slow. |
-| The timer takes the place just before the stuck value | Two such timers on different paths must still meet in the order in which they were due, so a meeting would need a second bound from the leader. With one bound, all later values would wait for timers that are not yet due. This is the likeliest fix. |
+| The timer's value is marked as passing, as at an open join | It would also pass values that are only slow, and timers that were due before it. |
+
+**What failed.** At first a meeting looked at the second bound after the first. Passing the first ended its pause between questions, so it asked without rest while another host stood still.
+
+**Cost.** Such a value carries about 25 more bytes, and a meeting takes them one at a time. Neither has been timed.
+
+**Tests.** `TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait` was marked to fail, and the first three in `runner/ahead_test.go` failed before. The fourth guards the second bound.
+The simulator's judge no longer excuses any swap behind a timer. It checks that a timer goes ahead only of what can have been stuck, and lets its values pass nothing earlier.

@@ -136,3 +136,24 @@ func TestAClockThatReturnsSplitsNoTurnAtAJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatReturnsSplitsNoTurnThatATimerHasGoneAheadOf(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, doorRoundADelay+`interval "clock" { every = "5s" }; map "tick" {; from = clock; to = 7;};
+		merge "join" {; from = [it, tick]; if_stuck = "wait";}; map "a" {; from = door; to = value * 11;};
+		map "b" {; from = a; to = value;}; map "c" {; from = b; to = value;}; map "d" {; from = c; to = value;}; output "panel" { from = [join, d, tick] }`)
+	o.lasting = true
+	o.tellLater("door", "1")
+	clock, far := o.positions([]string{"clock"})[0], o.positions([]string{"far"})[0]
+	o.pause(min(clock, far), max(clock, far))
+	o.live(o.now + int64(7*time.Second))
+	o.tellLater("door", "2")
+	o.live(o.now + int64(4*time.Second))
+	o.pause(far)
+	o.live(o.now + int64(time.Second))
+	o.pause()
+	o.live(o.now + int64(time.Second))
+	if got := o.printed("panel"); strings.TrimPrefix(strings.ReplaceAll(" "+got, " 7", ""), " ") != "-1 11 100 -2 22" {
+		t.Errorf("the panel has %s", got)
+	}
+}

@@ -58,7 +58,7 @@ func (f *search) lastTurn(c int) record.Origin {
 // Straggles reports whether a value is from before the last turn of a join that a path goes round, and that keeps its sources in order.
 func Straggles(g *graph.Graph, c int, origin, last *record.Origin) bool {
 	bypass := g.Bypass(c)
-	return bypass.Strict && !bypass.Mixed && g.Language >= graph.ChoicesSince && last.Seq != 0 && !last.IsAhead() &&
+	return bypass.Strict && !bypass.Mixed && g.Language >= graph.ChoicesSince && last.Seq != 0 &&
 		origin.Seq != record.BeginSeq && origin.Compare(last) < 0 && !origin.SharesTurn(last)
 }
 

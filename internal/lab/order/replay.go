@@ -174,6 +174,7 @@ func (j *Judge) take(told runner.Testimony) {
 	if born := told.Origin.Birth; born.At == made.Birth.At && j.runnersOf[born.Epoch] == j.runnersOf[made.Birth.Epoch] {
 		made.Birth.Epoch = born.Epoch // Epochs that share their runners have the same time.
 	}
+	j.noteTurn(made)
 	now := j.checkValueTime(made, told)
 	input := told.Input
 	if input == len(j.graph.Components[c].From) {

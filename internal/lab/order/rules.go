@@ -265,15 +265,16 @@ func (j *Judge) hasGoneRound(first, later *call) bool {
 	return false
 }
 
-// finishesTurn reports whether a call is of a turn that its component began while another was stopped. By rule 1, the rest of that comes next.
-func (j *Judge) finishesTurn(made *call, stopped int) bool {
+// noteTurn has the rest of a turn at a strict join judged by what was stopped as it began. By rule 1, nothing may come between.
+func (j *Judge) noteTurn(made *call) {
 	calls := j.parts[made.component].calls
-	for i := made.number - 1; i >= 0 && i < len(calls) && j.shareATurn(calls[i], made); i-- {
-		if slices.Contains(calls[i].stopped, stopped) {
-			return true
-		}
+	if len(calls) == 0 || !j.graph.Bypass(made.component).Strict {
+		return
 	}
-	return false
+	last := calls[len(calls)-1]
+	if j.shareATurn(last, made) || last.ahead != nil && j.shareATurn(&call{placed: *last.ahead}, made) {
+		made.stopped, made.away = union(made.stopped, last.stopped), union(made.away, last.away)
+	}
 }
 
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
@@ -281,7 +282,7 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	p, began := j.parts[first.component], ancestry[len(ancestry)-1].component
 	// Nothing waits for a clock or a loop that is stopped, or for the first call of a component that has never run.
 	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq {
-		return slices.Contains(first.stopped, began) || j.finishesTurn(first, began)
+		return slices.Contains(first.stopped, began)
 	}
 	// In a full Body, timers may be what makes room.
 	if first.rings && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && !slices.Contains(first.away, s) }) {

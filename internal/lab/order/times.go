@@ -90,7 +90,8 @@ func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
 // checkTimerTime judges the time that a timer's call has seen.
 func (j *Judge) checkTimerTime(made *call, t trial.Timer, told runner.Testimony) {
 	c, p := made.component, j.parts[made.component]
-	if told.Now < t.Due || told.Now > told.Present || told.Present > j.log.Time+leeway {
+	// For one component now never goes back, though its last value came from a host whose clock is ahead.
+	if told.Now < t.Due || told.Now > max(told.Present, j.clockOf(p)) || told.Present > j.log.Time+leeway {
 		j.failf(c, "sees %v, at %v, for a timer of %v", moment(told.Now), moment(told.Present), moment(t.Due))
 	}
 	if p.live {
