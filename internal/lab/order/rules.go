@@ -86,6 +86,10 @@ func (j *Judge) checkOrder(later *call) {
 	}
 	tookLater := false
 	for i, first := range slices.Backward(p.calls) {
+		if j.isAheadOf(first, later) {
+			p.free, tookLater = true, tookLater || !first.rings
+			continue
+		}
 		if first.input == later.input || j.replay.Instance(later.component).Paced && first.rings != later.rings { // Its timers only set the pace.
 			continue
 		}
@@ -99,10 +103,6 @@ func (j *Judge) checkOrder(later *call) {
 		}
 		if len(p.calls)-i > recentCalls && new(first.highest.at(j.clock)).Compare(&later.Origin) <= 0 {
 			break
-		}
-		if j.isAheadOf(first, later) {
-			p.free = true
-			continue
 		}
 		if belongsAfter {
 			later.overtaken, p.free = true, true
