@@ -88,7 +88,7 @@ var mutants = []struct {
 	{"a meeting takes what is there", OrderStory, []edit{{"runner/order.go", "any = !careful && !u.meets && !u.wary ||", "any = !careful && !u.wary ||"}}},
 	{"a join forgets the order that it chose", OrderStory, []edit{{"runner/order.go", "origin = origin.Behind(&u.last)", "_ = origin"}}},
 	{"no join waits for a stuck source", OrderStory, []edit{{"stall/funnels.go", "return funnel == shape.PlainFunnel", "return false"}}},
-	{"a late timer always sees the present", OrderStory, []edit{{"runner/order.go", "!r.hasValueAfter(t.order) && !u.unseen", "!u.unseen"}}},
+	{"a late timer always sees the present", OrderStory, []edit{{"runner/order.go", "!r.hasValueAfter(t.order, last) && !u.unseen", "!u.unseen"}}},
 	{"the leader tells of no return", OrderStory, []edit{{"leader/start.go", "return briefing.ReturnAt(at, l.speculative).Append(nil)", "return nil"}}},
 	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = t.late.Birth(ended)", "origin.Birth = record.Birth{Noted: ended}"}}},
 	{"a step of the time leaves timers behind", OrderStory, []edit{{"runner/timers.go", "return clock.Corrected(saved, epoch)", "return saved"}}},
