@@ -61,3 +61,4 @@ Whatever follows a waiting component on its host waits too, as behind any large 
 
 **Tests.** The last nine in `e2e/access/disk_test.go`. Six failed before, and the others guard that alarm, a replaced state, and a wait across a lost leader and an edit.
 In the simulator, `TestStepsThatWaitForAShareOfDiskLoseNothingToAFault` kills hosts beside such waits. It passed 60 seeds, with 37 waits.
+`e2e/access/disk_known_test.go` has the marked tests: of the rule that stops beside a history, and of the other source that waits.
