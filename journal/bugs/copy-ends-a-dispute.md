@@ -9,4 +9,6 @@ A copy [is no second witness](stand-in-outvotes-sound-holders.md), but that rule
 
 **Fix.** From the first difference until the dispute is settled, a leader takes no such shortcut, and keeps the log. To hold back all snapshots would have left no way on for an owner who gives up one holder while the third needs a copy.
 
-**Test.** `TestAHolderThatFallsBehindInADisputeKeepsItsOwnState` fails without it, and passed 30 seeds with it.
+**A second way.** The two seeds still failed then. Raft answers an append of an earlier term with index 0, and its own term. A leader that had resigned over the dispute, and been elected again, took that for an acknowledgement. It went back to index 1, and so sent a snapshot to a follower that lacked two entries. Any quick re-election could cost such a copy. The leader now drops that answer.
+
+**Tests.** `TestAHolderThatFallsBehindInADisputeKeepsItsOwnState` fails without the first fix, and passed 30 seeds with it. `TestTheAnswerToAnEarlierTermsAppendCausesNoSnapshot` fails without the second.

@@ -150,7 +150,11 @@ func (r *Replica) accepts(message *pb.Message) bool {
 		return !r.shuns(message)
 	case pb.MsgHeartbeatResp:
 		return roundOf(message.Context) <= r.checks.asked
-	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgVoteResp:
+	case pb.MsgAppResp:
+		// The answer to an earlier term's message has index 0.
+		// A leader of the answer's term would go back to the log's start, and so to a snapshot.
+		return message.GetIndex() != 0 || message.GetReject() || message.GetTerm() != r.leading
+	case pb.MsgHeartbeat, pb.MsgVoteResp:
 		return true
 	}
 	return false
