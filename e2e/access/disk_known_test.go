@@ -3,7 +3,6 @@ package access
 import (
 	"strings"
 	"testing"
-	"time"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
@@ -22,20 +21,5 @@ filter "rule" {; from = in; when = value == "smoke"; }; output "siren" { from = 
 			t.Fatalf("the rule's input is refused: %+v", got)
 		}
 		Eventually(t, "the value taken", func() bool { return a.Traffic().Components["rule"].In > saved })
-	}
-}
-
-func TestAnotherSourcePassesAValueThatWaitsForAShareOfDisk(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the bell's value waits") {
-		return
-	}
-	a := withShare(t, 1, strings.ReplaceAll(`input "in" { type = int }; input "bell" { type = list(int) }
-map "many" {; from = in; to = range(value); }; merge "both" { from = [many, bell] }; output "out" { from = both }`, ";", "\n"))
-	a.Send("in", "900000")
-	expectWait(a, "many")
-	a.Send("bell", "[7]")
-	time.Sleep(5 * time.Second)
-	if a.Traffic().Components["out"].In == 0 {
-		t.Error("the bell's value waits")
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -78,37 +78,6 @@ func awaitRoom(a *Device, component string) {
 	a.T.Helper()
 	expectWait(a, component)
 	a.Do("allow", "disk", "64MiB")
-}
-
-func TestAValueThatAProgramMakesStaysWithinAShareOfDisk(t *testing.T) {
-	testkit.Long(t)
-	for name, block := range map[string]string{
-		"one value": `map "many" {; from = in; to = range(value); }`,
-		"a state":   `fold "many" {; from = in; start = [0]; next = range(value); emit = 1; }`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			a := withShare(t, 1, strings.ReplaceAll(`input "in" { type = int }; input "bell" { type = int }; `+block+
-				`; output "out" { from = many }; output "rings" { from = bell }`, ";", "\n"))
-			a.Send("in", "900000")
-			a.Send("bell", "7")
-			Values(t, a.Dir, "rings", "7")
-			awaitRoom(a, "many")
-			Eventually(t, "the value is made", func() bool { return a.Traffic().Components["out"].Unacknowledged == 1 })
-		})
-	}
-}
-
-func TestValuesThatAreMadeAtOnceStayWithinAShareOfDisk(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	program := "input \"in\" { type = int }\n"
-	for n := range 8 {
-		program += fmt.Sprintf("map \"many%[1]d\" {\nfrom = in\nto = range(value + %[1]d)\n}\noutput \"out%[1]d\" { from = many%[1]d }\n", n)
-	}
-	a := withShare(t, 1, program)
-	a.Send("in", "130000")
-	awaitRoom(a, "many")
 }
 
 func TestAStateOfMostOfAShareOfDiskCanBeReplaced(t *testing.T) {
@@ -193,33 +162,30 @@ exec "photo" {; from = in; command = ["sh", "-c", "head -c 450000 /dev/urandom |
 	}
 }
 
-func TestValuesThatTravelInTheLogStayWithinASmallShareOfDisk(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	program := "input \"in\" { type = string }\n"
-	for n := range 8 {
-		program += fmt.Sprintf("map \"many%[1]d\" {\nfrom = in\nto = \"%[1]d${value}\"\n}\noutput \"out%[1]d\" { from = many%[1]d }\n", n)
+func TestAValueThatAProgramMakesStaysWithinAShareOfDisk(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "a share of 1 MiB holds") {
+		return
 	}
-	a := withShare(t, 1, program)
-	a.Send("in", strings.TrimSpace(Noise(300_000)))
-	awaitRoom(a, "many")
+	a := withShare(t, 1, "input \"in\" { type = int }\nmap \"many\" {\nfrom = in\nto = range(value)\n}\noutput \"out\" { from = many }")
+	a.Send("in", "900000")
+	Eventually(t, "the value is made", func() bool { return a.Traffic().Components["many"].In == 1 })
+	if stored := a.Traffic().StoredBytes; stored > 1<<20 {
+		t.Errorf("a share of 1 MiB holds %d bytes", stored)
+	}
 }
 
-func TestAValueThatWaitsForAShareOfDiskOutlastsALeaderAndAnEdit(t *testing.T) {
+func TestABacklogThatAMapLengthensIsWorkedOffUnderALoweredShareOfDisk(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	const source = "input \"in\" { type = int }\nmap \"many\" {\nfrom = in\nto = range(%s)\n}\noutput \"out\" { from = many }"
-	b := NewDevice(t, "b").Found("storage")
-	a := NewDevice(t, "a").Join(b, "storage")
-	NewDevice(t, "c").Join(b, "storage").HeldBy("b", "a", "c")
-	a.Deploy(fmt.Sprintf(source, "value"))
-	setShare(a, 1)
-	a.Send("in", "900000", "1")
-	expectWait(a, "many")
-	b.Kill()
-	a.Await("another leader", func(s bodyline.Status) bool { return s.Majority && s.Leader != "b" })
-	expectWait(a, "many")
-	a.Deploy(fmt.Sprintf(source, "value % 7"))
-	Values(t, a.Dir, "out", "[0,1,2]", "[0]")
-	Eventually(t, "the end of the trouble", func() bool { return !strings.Contains(a.Do("status"), "allow disk") })
+	a := NewDevice(t, "a").Found("storage")
+	a.Deploy(strings.ReplaceAll(`input "in" { type = string }; map "twice" {; from = in; to = "${value}${value}"; needs = ["sensor"]; }
+delay "later" {; from = twice; for = "100ms"; }; map "size" {; from = later; to = length(value); }; output "out" { from = size }`, ";", "\n"))
+	const count = 12
+	for range count {
+		a.Send("in", strings.TrimSpace(Noise(300_000)))
+	}
+	a.Do("allow", "disk", "3MiB")
+	Eventually(t, "a refusal", func() bool { return Attempt(t, `"a"`, "send", "in", "--timeout", "1s", "--dir", a.Dir).Status != 0 })
+	a.Do("offer", "--add", "sensor")
+	Eventually(t, "the backlog's end", func() bool { return a.Traffic().Components["out"].Unacknowledged >= count })
 }

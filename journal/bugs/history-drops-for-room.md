@@ -40,25 +40,23 @@ Refusing every allowance under 128 MiB was weighed. It would not give an exact b
 
 Those were not judged by size, so the Body passed its allowance and was paused only then. A share of 1 MiB held 2.7 MB of one `range`, 3.1 MB of eight at once, and 2.4 MB in the broker's queues.
 
-**Fix.** The leader weighs whatever is large before it enters or travels (`leader/share.go`).
+**Fix.** The leader weighs whatever is large and comes from outside, before it enters or travels (`leader/share.go`).
 
 | What | If it does not fit |
 |---|---|
-| A step that is shipped, as any with a large call is | It waits at the leader. Only its components stand still, and later large steps of that host. |
 | A source's reading | It is refused, as in a full Body: an outside broker keeps its message, and any other reading is reported lost. |
 | An effect's answer | Its host keeps it, and the effect waits. |
 | A client's message at the Body's broker | It is refused and reported. A small one for the program alone still passes. The first version refused that too, so a lowered share silenced a smoke alarm. |
 
-The first three are the trouble `paused`, which names the component and the allowance. The fix that was undone failed for want of that, and for judging the wrong size. An `mqtt_in` still stands behind a message that has no room, but now because that message itself must be stored, and `health` says so.
-A step counts only by how much it adds, less the state that it replaces and the values that it is the last to read. Otherwise a state of over half the share could never change, and a full Body could not work its values off.
+The first two are the trouble `paused`, which names the component and the allowance. The fix that was undone failed for want of that, and for judging the wrong size. An `mqtt_in` still stands behind a message that has no room, but now because that message itself must be stored, and `health` says so.
 
-To refuse every call that makes over an eighth of the share was weighed. It needs no leader, but stops values that fit, and does not bound several at once.
+**What failed.** Commits `9ea9a6df` and `34f5077e` weighed a program's large steps too. One that did not fit waited at the leader, less the state that it replaced and the values that it was the last to read. That kept all three cases within the share.
+An independent tester (a model) then stopped two Bodies for good. A `map` that lengthened its values waited for room that only the `delay` behind it could make, and that stood still with the step. A loop through the broker did the same.
+A Body may have to grow before it can shrink, so no rule on one step's size can both keep the bound and always go on. A stop is worse than a passing excess, so that part was undone.
 
-With only that, eight values of 300 KB that travel in the log still made 1.8 MB. So a runner now ships any call of over a sixteenth of the share.
+To refuse every call that makes over an eighth of the share was weighed too. It stops values that fit, and does not bound several at once.
 
-**What is left.** A step that replaces something needs both on disk until it is saved. Smaller steps are not weighed, and only the margins and credit bound them.
-Whatever follows a waiting component on its host waits too, as behind any large step.
+**Still open.** What a program makes can pass the allowance before its components are paused.
 
-**Tests.** The last nine in `e2e/access/disk_test.go`. Six failed before, and the others guard that alarm, a replaced state, and a wait across a lost leader and an edit.
-In the simulator, `TestStepsThatWaitForAShareOfDiskLoseNothingToAFault` kills hosts beside such waits. It passed 60 seeds, with 37 waits.
-`e2e/access/disk_known_test.go` has the marked tests: of the rule that stops beside a history, and of the other source that waits.
+**Tests.** Those in `e2e/access/disk_test.go` on a device's message, the broker's queues and an effect's answer failed before the fix. `TestABacklogThatAMapLengthensIsWorkedOffUnderALoweredShareOfDisk` failed while steps were weighed.
+`TestAValueThatAProgramMakesStaysWithinAShareOfDisk` is marked to fail, and so is the test in `disk_known_test.go` of the rule that stops beside a history.

@@ -24,9 +24,6 @@ type pending struct {
 	// moot reports whether the verdict on the record no longer depends on its blobs. It may be nil.
 	moot  func() bool
 	enter func()
-	// waits is set until a step has found room, and bytes is that step's size without its blobs.
-	waits func() bool
-	bytes int
 }
 
 // stepOrder is that of a runner's large steps.
@@ -40,7 +37,7 @@ type reserver struct {
 
 // await calls a record's enter once it may go in the log.
 func (link *streamServer) await(p pending) {
-	if len(p.blobs) == 0 && p.waits == nil && !link.awaits(p.order) {
+	if len(p.blobs) == 0 && !link.awaits(p.order) {
 		p.enter()
 		return
 	}
@@ -85,15 +82,9 @@ func (l *Leader) pollBlobs() {
 	for n := 0; n < len(l.servers); n++ { // a record may end its leader stream
 		link := l.servers[n]
 		var held []uint64
-		lacksRoom := false
 		for i := 0; i < len(link.pending) && !link.closed; i++ {
 			p := link.pending[i]
 			moot := p.moot != nil && p.moot()
-			if !moot && p.waits != nil && (lacksRoom || p.waits()) { // A later step must not take the room that an earlier waits for.
-				held, lacksRoom = append(held, p.order), true
-				continue
-			}
-			link.pending[i].waits = nil
 			if !moot && !l.secure(link, p.blobs) || p.order != 0 && slices.Contains(held, p.order) {
 				held = append(held, p.order)
 				continue
@@ -174,7 +165,7 @@ func (link *streamServer) takeHoldings(h msg.Holdings) {
 func (link *streamServer) takeShipment(epoch uint64, rec []byte) {
 	l := link.leader
 	link.fed = false
-	p := pending{order: stepOrder, blobs: l.speculative.Unsaved(rec), waits: l.stepWaits(rec), bytes: len(rec)}
+	p := pending{order: stepOrder, blobs: l.speculative.Unsaved(rec)}
 	p.moot = func() bool { return epoch != l.running }
 	p.enter = func() {
 		if epoch != l.running {

@@ -3,28 +3,21 @@ package leader
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
-	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// Limits act on what is stored already. Anything large is also weighed against the hosts' `allow disk` before it enters,
-// or travels. See journal/bugs/history-drops-for-room.md.
+// Limits act on what is stored already. Anything large from outside is also weighed against the hosts' `allow disk` before it enters,
+// or travels. A step is not, since it may be what makes room. See journal/bugs/history-drops-for-room.md.
 
 // unmeasured is the size of the large records that have been let in, and that the Body's last measurement lacks.
 func (l *Leader) unmeasured() (bytes int64) {
 	for _, link := range l.servers {
 		for _, p := range link.pending {
-			if p.waits != nil {
-				continue
-			}
-			bytes += int64(p.bytes)
 			for _, id := range p.blobs {
 				if l.saved.Reservation(id) == 0 {
 					bytes += int64(id.Size)
@@ -50,7 +43,7 @@ func (l *Leader) passesShare(bytes int64, blobs []blob.ID) string {
 
 func (l *Leader) isAwaited(id blob.ID) bool {
 	return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
-		return slices.ContainsFunc(link.pending, func(p pending) bool { return p.waits == nil && slices.Contains(p.blobs, id) })
+		return slices.ContainsFunc(link.pending, func(p pending) bool { return slices.Contains(p.blobs, id) })
 	})
 }
 
@@ -83,43 +76,6 @@ func (l *Leader) answersPassShare(command *record.Command) string {
 	reason := l.passesShare(0, command.Blobs())
 	l.noteOversized(ack.Component, reason)
 	return reason
-}
-
-// stepWaits returns the test of whether a shipped step must wait for room, or nil if none can have to.
-// Only the components in that step stand still meanwhile, and the later shipments of their runner.
-func (l *Leader) stepWaits(rec []byte) func() bool {
-	var step record.Step
-	if l.saved.View.LeastShare() == nil || !step.Read(rec) {
-		return nil
-	}
-	var due time.Duration
-	return func() bool {
-		if !l.member.Due(due) {
-			return true
-		}
-		if l.speculative.Graph.Hash == l.saved.Graph.Hash { // Otherwise it waits until the deploy is saved.
-			reason := l.stepPassesShare(&step)
-			if reason == "" {
-				return false
-			}
-			for _, part := range step.Parts {
-				if part.Component < len(l.saved.Graph.Components) {
-					l.noteOversized(l.saved.Graph.Components[part.Component].Name, reason)
-				}
-			}
-		}
-		due = l.member.Now + timing.QueueTime
-		l.member.WakeAt(due)
-		return true
-	}
-}
-
-func (l *Leader) stepPassesShare(step *record.Step) string {
-	growth := limits.Growth(step, l.saved, l.speculative.Cursors)
-	if growth <= 0 {
-		return ""
-	}
-	return l.storage.PassesShare(l.saved.View, growth+l.unmeasured()+int64(l.unsavedBytes))
 }
 
 // noteOversized notes that a component's value has found no room, if there is a reason, and has the Body measured again.

@@ -22,20 +22,6 @@ type shipper struct {
 	shipping                      bool
 	// deferred holds the units that wait before they make more: for shippedBytes to fall, or for a later unit's turn.
 	deferred []*unit
-	// diskShare is the least that a holder allows the Body, or 0. Errands must not read it.
-	diskShare int64
-}
-
-// SetDiskShare has smaller calls shipped under a small `allow disk`. The leader weighs only shipments against that,
-// so any other step must be small beside its margin of an eighth.
-func (r *Runner) SetDiskShare(bytes int64) { r.diskShare = bytes }
-
-// bulkBytes is the most that a call may make without being shipped.
-func (r *Runner) bulkBytes() int {
-	if r.diskShare == 0 {
-		return r.LargeBytes
-	}
-	return int(min(int64(r.LargeBytes), r.diskShare/16))
 }
 
 type shipment struct {

@@ -79,7 +79,7 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 	if c.charge(); !c.missed && (c.long || c.evaluator.Spent > quickSteps) {
 		c.unit.long, c.missed = true, true
 	}
-	if c.missed || err != nil && c.unit.noteDefect(err) || err == nil && c.bytes > c.runner.bulkBytes() && !c.runner.admitBulk(c.unit) {
+	if c.missed || err != nil && c.unit.noteDefect(err) || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
 		c.undo()
 		return false
 	}
@@ -184,7 +184,7 @@ func (c *call) report(failure record.Failure) {
 	}
 	u.failed++
 	r.produced, r.work = r.produced+len(u.failures)-before, r.work+failureSteps+len(u.failures)-before
-	if len(u.failures)-before > r.bulkBytes() {
+	if len(u.failures)-before > r.LargeBytes {
 		r.bulky = append(r.bulky, u)
 	}
 }

@@ -159,7 +159,7 @@ type linker struct {
 
 func (c *chain) assemble() *chainCode {
 	head := c.units[0]
-	l := &linker{runner: c.runner, chainCode: &chainCode{fine: head.fine, small: min(smallBytes, head.runner.bulkBytes())}}
+	l := &linker{runner: c.runner, chainCode: &chainCode{fine: head.fine, small: min(smallBytes, head.runner.LargeBytes)}}
 	l.coder.Effects = l
 	l.of = head.inlets[0].window.valueType
 	l.value = l.coder.Allocate(l.of)
@@ -182,7 +182,7 @@ func (l *linker) surelyFits() int {
 		}
 	}
 	if texts, all := written.TextsOf(l.layout); all {
-		return (l.runner.bulkBytes()-wordBytes*len(written))/max(texts, 1) - 1
+		return (l.runner.LargeBytes-wordBytes*len(written))/max(texts, 1) - 1
 	}
 	return -1
 }

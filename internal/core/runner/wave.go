@@ -250,7 +250,7 @@ func (w *wave) fits() bool {
 			size += w.machine.Size(store.layout)
 		}
 	}
-	return size <= w.chain.runner.bulkBytes()
+	return size <= w.chain.runner.LargeBytes
 }
 
 func (w *wave) commit(site *chainSite, row []byte) {

@@ -48,14 +48,6 @@ func (w *Worker) widest() int {
 	return w.steps.window.Widest(w.member.Condition.Memory.Of(w.member.Tuning.UnsavedBytes))
 }
 
-// diskShare is the least `allow disk` among the hosts that keep the log, or 0.
-func (w *Worker) diskShare() int64 {
-	if member := w.member.View().LeastShare(); member != nil {
-		return member.DiskShare
-	}
-	return 0
-}
-
 func (w *Worker) stepCredit() int {
 	size := min(w.steps.window.Size(), w.widest())
 	if w.steps.room > 0 {

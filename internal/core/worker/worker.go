@@ -206,7 +206,6 @@ func (w *Worker) Round() (err error) {
 	}
 	w.watches, w.held = nil, nil
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
-	w.runner.SetDiskShare(w.diskShare())
 	w.runner.SetShare(w.member.Condition.Memory)
 	w.runner.SetCallRoom(w.member.Condition.CallBytes)
 	w.runner.Oversee(w.member.Now)
