@@ -91,3 +91,49 @@ output "news" {; from = [checked, later]; keep = "1h";}`, ";", "\n"))
 		}
 	}
 }
+
+func TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput(t *testing.T) {
+	NeedCurl(t)
+	testkit.Long(t)
+	t.Parallel()
+	const source = `input "order" { type = { call = string, seats = int } }
+map "side" {; from = order; to = value; needs = [%s];}
+filter "checked" {; from = order; when = 1 %% value.seats < 0;}
+output "news" {; from = [%s]; keep = "1h";}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, `"display"`, "checked"), ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	first, _ := app.CurlCallWithin("10s", "key", 0)
+	d.Do("deploy", Write(t, "next.hcl", strings.ReplaceAll(fmt.Sprintf(source, "", "checked, side"), ";", "\n")), "--discard", "news")
+	Eventually(t, "the answer", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
+	if again, _ := app.CurlCall("key", 0); first != 504 || again != 200 {
+		t.Errorf("the call gave %d, and its repeat %d", first, again)
+	}
+}
+
+func TestAFailureEndsACallOnlyIfNoCopyCanWaitOnASideBranch(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		side, timeout string
+		status        int
+	}{
+		"a copy that waits":     {`delay "d" {; from = r.few; for = "1h";}`, "2s", 504},
+		"a copy that has left":  {`delay "d" {; from = r.few; for = "1s";}`, "30s", 422},
+		"a copy without its id": {`map "m" {; from = order; to = value.seats;}; delay "d" {; from = m; for = "1h";}`, "30s", 422},
+		"another port":          {`delay "d" {; from = r.other; for = "1h";}`, "30s", 422},
+		"an unread output":      {`map "m" {; from = order; to = value.call;}; output "ids" { from = m }`, "30s", 422},
+		"a history":             {`history "h" { from = order }`, "30s", 422},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := NewDevice(t, "pi").Found("storage")
+			d.Deploy(strings.ReplaceAll(`input "order" { type = { call = string, seats = int } }
+route "r" {; from = order; ports = { few = value.seats < 5 };}
+filter "checked" {; from = r.few; when = 1 % value.seats < 0;}
+output "news" {; from = checked; keep = "1h";};`+c.side, ";", "\n"))
+			d.Send("order", `{"call":"another","seats":9}`)
+			Issue(t, d.Dir, "use").Expect("POST /v1/call/order?timeout="+c.timeout, `{"seats":0}`, c.status, "checked: ")
+		})
+	}
+}
