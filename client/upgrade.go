@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 )
 
-// Installation asks a host about its binary. This and the next three are for a Client that knows only that host.
+// Installation asks a host about its binary. This and the other methods for upgrades are for a Client that knows only that host.
 func (c *Client) Installation(ctx context.Context) (*api.Installation, error) {
 	return fetch[api.Installation](ctx, c, http.MethodGet, "/v1/upgrade", nil)
 }
@@ -19,7 +19,7 @@ func (c *Client) Installation(ctx context.Context) (*api.Installation, error) {
 // Deliver offers a binary, and sends what the host lacks of it. The patience is for each request.
 func (c *Client) Deliver(ctx context.Context, b api.Binary, content io.ReaderAt, patience time.Duration) error {
 	offering, cancel := context.WithTimeout(ctx, patience)
-	has, err := fetch[api.Received](offering, c, http.MethodPost, "/v1/upgrade/offer", b)
+	has, err := c.OfferBinary(offering, b)
 	cancel()
 	if err != nil {
 		return err
@@ -31,12 +31,22 @@ func (c *Client) Deliver(ctx context.Context, b api.Binary, content io.ReaderAt,
 			return err
 		}
 		sending, cancel := context.WithTimeout(ctx, patience)
-		err := c.put(sending, fmt.Sprintf("/v1/upgrade/binary/%s/%d", b.Digest, at), piece)
+		err := c.SendPiece(sending, b, at, piece)
 		if cancel(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// OfferBinary readies the host for the pieces of a binary, and says how much of that it has.
+func (c *Client) OfferBinary(ctx context.Context, b api.Binary) (*api.Received, error) {
+	return fetch[api.Received](ctx, c, http.MethodPost, "/v1/upgrade/offer", b)
+}
+
+// SendPiece sends a part of the binary that was offered.
+func (c *Client) SendPiece(ctx context.Context, b api.Binary, at int64, piece []byte) error {
+	return c.put(ctx, fmt.Sprintf("/v1/upgrade/binary/%s/%d", b.Digest, at), piece)
 }
 
 func (c *Client) put(ctx context.Context, path string, content []byte) error {

@@ -53,9 +53,20 @@ One tag is enough for that, so a rollout costs each host two small writes. To te
 The second run has the same folder and gets the same answers in both. It must finish in that history, or a display that is off would stop every upgrade, so it finishes in the first too.
 An independent reviewer (a model) tried asking the operator, who may know no more than the second run, and that holds.
 
-**Still open.** We first counted hosts of `3b4e5495` among those that can take no word. That reviewer noted that they remember an offer, and say how much of its binary they have, so a first run could leave a trace there.
-It leaves none, so the bug stands for the upgrade from that release. `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoWord` is marked to fail.
-
 `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial` was marked to fail.
 
 **Tests.** `e2e/upgrade/resumed_test.go` replaces two tests that were marked to fail. Those began their trials through the API, behind the command's back, which is the case above. The new ones interrupt the real command.
+
+## A trace at hosts that take no word
+
+We first counted hosts of `3b4e5495` among those that can be told nothing. That reviewer noted that they keep the pieces of an offered binary, and say how many bytes they have.
+
+**Fix.** While a trial is under way, the command keeps that number odd at each such host, by sending the binary's next byte (`coop/upgrade_trace.go`). A delivery goes on from there.
+A later run that finds a host silent, and no trial in its own folder, asks for the number. If it is odd, or the host has the whole binary, the run counts every silent host that is no sleeper.
+
+To let any byte stand for a trial was rejected on paper. Such a host has no request that drops its pieces, except a trial that must fail, so the trace would outlast the rollout.
+
+**Cost.** A trace names no host. `--back` has no binary to send, and a host that is off at the end of a rollout is sent nothing, so either keeps its trace. If another host is then off, the next run of that release stops until `--retry`.
+
+**Tests.** `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoWord` failed before, and two more in `coop/upgrade_trace_test.go` guard against a needless stop. Their hosts are stand-ins that answer as that release does.
+The marked test of that name ran today's host, which accepted the word and then had it deleted, so no command could have told that it needed a trace.

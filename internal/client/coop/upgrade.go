@@ -198,7 +198,7 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 			return errors.New("interrupted; the same command resumes, and with --back the hosts on trial go back")
 		}
 		if r.listed == nil {
-			if err := r.resume(); err != nil {
+			if err := r.resume(ctx); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package coop
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,11 +37,11 @@ func readTrials(dir string) (map[ident.Key]trial, error) {
 
 // resume follows the first poll, and takes up the trials of the hosts that are silent.
 // A trial that is not listed was begun elsewhere, and so may that of any silent host have been.
-func (r *upgrading) resume() (err error) {
+func (r *upgrading) resume(ctx context.Context) (err error) {
 	if r.listed, err = readTrials(r.Dir); err != nil {
 		return err
 	}
-	elsewhere := false
+	elsewhere := r.findsTrace(ctx)
 	for i, news := range r.news {
 		onTrial := r.plan.Trying(i) || news != nil && news.Stage == api.OnTrial && news.Release == r.Release
 		elsewhere = elsewhere || onTrial && r.listed[r.targets[i].Key].Release != r.Release

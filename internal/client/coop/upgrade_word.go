@@ -19,18 +19,22 @@ type hearsay struct {
 	word string
 	// deaf is set once the host has refused one.
 	deaf bool
+	// traced is set while this run has left it a trace instead.
+	traced bool
+	// last is what it last said.
+	last *api.Installation
 	// tried is the release that the host itself was last seen to try, which a run with --back has no other way to know.
 	tried string
 }
 
 func (h *hearsay) hear(news *api.Installation) {
-	h.word = news.Word
+	h.word, h.last = news.Word, news
 	if news.Stage == api.OnTrial {
 		h.tried = news.Release
 	}
 }
 
-// leaveWord brings the word of each host up to date. One that is silent, or of a release that takes none, goes without.
+// leaveWord brings the word of each host up to date. One that is silent goes without, and one of a release that takes none gets a trace.
 func (r *upgrading) leaveWord(ctx context.Context) {
 	trials, over := r.tags()
 	word := r.chooseWord(trials)
@@ -38,8 +42,7 @@ func (r *upgrading) leaveWord(ctx context.Context) {
 	telling.SetLimit(hostsAtOnce)
 	for i := range r.targets {
 		h := &r.targets[i].hearsay
-		inReach := r.news[i] != nil || r.plan.Heard(i) && r.plan.Settled(i)
-		if !inReach || h.deaf || h.word == word || word == "" && !over[h.word] {
+		if !r.inReach(i) || h.deaf || h.word == word || word == "" && !over[h.word] {
 			continue
 		}
 		h.word = word // The next poll corrects that.
@@ -54,6 +57,11 @@ func (r *upgrading) leaveWord(ctx context.Context) {
 		})
 	}
 	_ = telling.Wait()
+	r.leaveTraces(ctx, word != "")
+}
+
+func (r *upgrading) inReach(i int) bool {
+	return r.news[i] != nil || r.plan.Heard(i) && r.plan.Settled(i)
 }
 
 // tags lists the trials whose hosts' silence would count as a failure, and those that are known not to be under way.
