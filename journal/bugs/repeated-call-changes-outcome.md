@@ -39,23 +39,12 @@ It looks when calls begin, and remembers an empty way until the next deploy.
 
 If a way is never empty after a deploy or a host's start, as behind a busy `delay`, a repeat of a failed call gets 504 with the failure's cause. A first try still gets 422.
 
+**Still open.** A later deploy that leads a copy from a side branch to the output can still answer a call that got 422. We first took that for a limit, since no answer can foresee a deploy.
+An independent reviewer (a model) noted that a Body could store the 422 with the call's key, or give 504 while any copy waits. `TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput` is marked to fail.
+
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 
 **Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed` failed before the first fix, and `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` and `TestAFailureEndsACallOnlyIfItsValueCannotHaveForked` before the second. `TestARepeatedCallHasOneOutcomeThoughADeployTakesItsForkAway` was marked to fail until the third.
 
-## Side branches
-
-A later deploy that led a copy from a side branch to the output still answered a call that had got 422. We first took that for a limit, since no answer can foresee a deploy.
-An independent reviewer (a model) noted that a Body could store the 422 with the call's key, or give 504 while any copy waits.
-
-**Fix.** A failure ends a call only once the host has seen the branches idle that part from the call's way before the failure (`api/call_sides.go`).
-A branch counts as far as its values hold text, and not at all if it begins at another port of a `route`. Storing the 422 was rejected on paper: each failed call would write to the log, and version 5 could not.
-
-**Cost.** Counts do not tell whose values wait. So beside a branch that is never idle, such as a long `delay` or a `script` with state, every failed call takes its `timeout` and gets 504 with the cause.
-Beside any other branch, a failed call asks the leader at least once more.
-
-**Still open.** The branches are those of the present program. If a deploy cuts one off from the input while it holds a copy, the call gets 422, and a second deploy can still lead that copy to the output.
-To wait until the whole program has once been idle would close that, but one busy timer anywhere would then turn every repeated failure into a timeout.
-`TestARepeatedCallHasOneOutcomeThoughOneDeployCutsItsCopyOffAndAnotherLeadsItToTheOutput` is marked to fail.
-
-**Tests.** `TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput` was marked to fail. `TestAFailureEndsACallOnlyIfNoCopyCanWaitOnASideBranch` guards the failures that still get 422.
+**A fix that was undone.** Commit `f9a7845e` gave 422 only once every side branch that may hold a copy was idle. It passed the marked test, though not a case with two deploys.
+But beside a branch that is never idle, such as a long `delay` or a `changed`, every failed call then waited out its timeout and got 504. That is far likelier than the bug. Storing the 422 with the call's key would have no such cost.

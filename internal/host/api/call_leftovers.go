@@ -49,18 +49,13 @@ func isEmpty(program *body.Program, output string, counts *body.Answer) bool {
 			return false
 		}
 		seen[c] = true
-		empty = empty && !holdsValues(program, c, counts)
+		has := counts.Traffic[spec.Name]
+		acts := spec.Edge == shape.Effect && has.Unacknowledged > 0
+		keeps := len(spec.From) > 0 && (has.Timers > 0 || has.StateBytes > 0 && !passesEachOnce(program, c))
+		empty = empty && has.Waiting == 0 && !acts && !keeps
 		return empty
 	})
 	return empty
-}
-
-func holdsValues(program *body.Program, c int, counts *body.Answer) bool {
-	spec := &program.Components[c]
-	has := counts.Traffic[spec.Name]
-	acts := spec.Edge == shape.Effect && has.Unacknowledged > 0
-	keeps := len(spec.From) > 0 && (has.Timers > 0 || has.StateBytes > 0 && !passesEachOnce(program, c))
-	return has.Waiting > 0 || acts || keeps
 }
 
 // awaitEnd follows a failure that is final in the program in which it arose. It reports whether no answer can still come,
@@ -68,14 +63,13 @@ func holdsValues(program *body.Program, c int, counts *body.Answer) bool {
 func (d *callWatcher) awaitEnd(ctx context.Context, r *Request, failedAt string, fresh bool, expected expectation) (ended, sole bool) {
 	for pause := time.Millisecond; len(expected.answers) == 0; pause = min(2*pause, longestLook) {
 		if latest, err := stream.Latest(ctx, r.Body); err == nil {
-			idle := areIdle(ctx, r.Body, latest, sidesOf(latest, d.input, failedAt))
-			if idle && latest == d.program && fresh {
+			if latest == d.program && fresh {
 				return true, true
 			}
 			if onTheWay, alone := placeIn(latest, failedAt); latest != d.program && onTheWay && !alone {
 				break // The value may have waited for a deploy that forks it.
 			}
-			if idle && r.places.desks.hasCleared(ctx, r.Body, latest, d.output) {
+			if r.places.desks.hasCleared(ctx, r.Body, latest, d.output) {
 				return true, false
 			}
 		}
