@@ -15,3 +15,15 @@ For the last, we considered having the join wait for the clock. An absent `inter
 The judge now judges the rest of a turn at such a join by what was stopped as the turn began, as rule 1 requires.
 
 **Cost.** A spaced `delay` whose paths meet asks the leader about each timer, and waits for what is stuck in front of it. That has not been timed.
+
+## Still open
+
+An independent reviewer (a model) then played the new seeds 910001 to 916000 at `1988dd8a`, which has all those fixes. Eleven failed. None has been traced, so some may be the judge's mistakes.
+Earlier runs counted about 50 swaps in 10,000 as a path behind a timer, which may have hidden these.
+
+| The judge says | Seeds |
+|---|---|
+| Paths from one source changed places | 911968, 912603, 913083, 915429 |
+| Paths changed the order that a component in front had chosen | 911145, 911818, 912546, 913040 |
+| A timer went before a value that was saved before it was due | 911518, 913664 |
+| A call saw another time than in a case | 911895 |
