@@ -46,9 +46,23 @@ So they did not wait, and neither did modules. A tenant could then take its shar
 Such a call, or a present value, starts at once, but with only a small room: an eighth of the bound, divided among all that could run so. One that outgrows that is dropped, and made again in turn, with the other seven eighths. Its component goes on taking turns until its calls are small again.
 So the counts of all calls add up to no more than the bound, no two calls can drop each other, and a siren's present value still waits for no slow rule. Short expressions run on the Body's loop, one at a time, and a long call's count begins with the most that one of them can build.
 
-The cost is one wasted start for a large call. A worker is not asked twice, since it keeps its last answer. A large present value now waits its turn, and those behind it with it.
+The cost is one wasted start for a large call. A large present value now waits its turn, and those behind it with it.
 
 `TestModulesThatCouldPassABodysMemoryTogetherTakeTurns` failed before, with four modules at once, and so did `TestWhatAModuleEmitsMustFitTheBodysMemory` and `TestALargePresentValueWaitsForItsTurn`.
 
-**Still open.** The line in which a worker answers, of up to 32 MiB, is read before it is counted, and a tenant that may run commands can have many workers.
-An independent reviewer (a model) had five write 20 MB each under a share of 32 MiB, and the host grew by 196 MiB. `TestTheUnfinishedLinesOfWorkersFitTheirBodysMemory` is marked to fail.
+**Workers' lines.** The line in which a worker answers, of up to 32 MiB, was read before it was counted, and a tenant that may run commands can have many workers.
+An independent reviewer (a model) had five write 20 MB each under a share of 32 MiB. Each worker also kept its buffer and its last answer for good.
+
+A line of over 64 KiB is now kept only within the room of the call that is under way. Of any other, the host keeps the end, the size and whether it was the answer. An answer without room drops its call, as any result that is too large does.
+In a bounded Body, the collector may also take a long last answer once its call is over.
+
+| The host's growth, in three alternating runs | Before | After |
+|---|---|---|
+| Five unfinished lines of 20 MB, with a share of 32 MiB | 194 to 205 MiB | 2 MiB |
+| Twelve answers of 8 MB at once, with a share of 16 MiB | 297 to 357 MiB | 45 to 47 MiB |
+
+Both include garbage, and the second is with `GOGC=100`. The cost is that a worker is asked again, in turn, when its answer outgrows the small room. The second test took 1.6 to 1.7 s all the same, as before. A Body without a bound asks only once.
+A first version grew each line by `append`, and copied each end afresh. Under 30 MB was in use, but its garbage took the second row to 103 MiB under load, and the first to 106 MiB under the race detector.
+To stop reading until there is room was argued and not built. It needs a second budget, and a worker's `timeout` would run while it waits for another's line.
+
+`TestTheUnfinishedLinesOfWorkersFitTheirBodysMemory` and `TestTheLongAnswersOfWorkersTakeTurns` failed before.

@@ -35,13 +35,28 @@ func write(ctx component.Context, head []byte, of *component.Type, v component.V
 
 // Reserve counts about what the values in some JSON will take, before they are parsed. The call must end if that fails.
 func (s *Signature) Reserve(ctx component.Context, text []byte) error {
-	room, bounded := wrapped.As[Room](ctx)
-	if !bounded || room.RoomLeft() == math.MaxInt64 {
+	if RoomLeft(ctx) == math.MaxInt64 {
 		return nil
 	}
-	need := int64(len(text)) + vm.ItemBytes*countItems(text, s.mostOmitted)
-	fits := need <= room.RoomLeft()
-	if room.Build(need); !fits {
+	return Take(ctx, int64(len(text))+vm.ItemBytes*countItems(text, s.mostOmitted))
+}
+
+// RoomLeft is how many bytes a call may still build, or math.MaxInt64 if it has no bound.
+func RoomLeft(ctx component.Context) int64 {
+	if room, bounded := wrapped.As[Room](ctx); bounded {
+		return room.RoomLeft()
+	}
+	return math.MaxInt64
+}
+
+// Take counts bytes toward a call's room. The call must end if that fails.
+func Take(ctx component.Context, bytes int64) error {
+	room, bounded := wrapped.As[Room](ctx)
+	if !bounded {
+		return nil
+	}
+	fits := bytes <= room.RoomLeft()
+	if room.Build(bytes); !fits {
 		return errNoRoom
 	}
 	return nil

@@ -6,11 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -35,8 +37,10 @@ type worker struct {
 	// code is the text of a file, if any, as the command's last argument.
 	code  []string
 	calls chan *exchange
-	// last is the latest call that a process has taken.
-	last atomic.Pointer[exchange]
+	// last is the latest call that a process has taken. kept saves it from the collector, unless it is over and would
+	// take much of a bounded Body's memory, where no call counts it.
+	last atomic.Pointer[weak.Pointer[exchange]]
+	kept atomic.Pointer[exchange]
 	// prints is set while its process has said that it is ready only on standard output, where earlier releases listened too.
 	prints atomic.Bool
 	// starts counts the starts that are under way, and tried is set once one has come to an end by itself.
@@ -54,9 +58,11 @@ type exchange struct {
 	// matter is the part of the request with the value and the state. place is zero in a trial, which has no plans.
 	matter []byte
 	place  resident.Place
+	// room is what the call may still take of the Body's memory.
+	room int64
 	// Once done is closed it has an answer or an error, or neither if it is to be postponed.
 	done   chan struct{}
-	answer []byte
+	answer *line
 	err    error
 	// secrets are those of the process that answered.
 	secrets *device.Secrets
@@ -124,11 +130,13 @@ func (w *worker) Process(ctx component.Context, _ int, v component.Value) error 
 		call.request = append(append(call.request, `,"state":`...), given.Saved...)
 	}
 	call.request = append(call.request, "}\n"...)
-	call.matter = call.request[len(head):]
+	call.matter, call.room = call.request[len(head):], foreign.RoomLeft(ctx)
 	if placed, is := wrapped.As[resident.Placed](ctx); is {
 		call.place = placed.Place()
 	}
 	switch call = w.ask(call); {
+	case call.answer != nil && !call.answer.whole():
+		return foreign.Take(ctx, int64(call.answer.size)) // It fails, since the answer would else have been kept.
 	case call.answer != nil:
 		return call.secrets.Clean(w.obey(ctx, given.Key, call))
 	case call.err == nil:
@@ -141,10 +149,10 @@ func (w *worker) Process(ctx component.Context, _ int, v component.Value) error 
 // A new plan makes the call again that was under way. That one's outcome then stands, or a call longer than a plan would never count.
 func (w *worker) ask(call *exchange) *exchange {
 	patience := time.After(callPatience)
-	if last := w.last.Load(); last != nil && call.repeats(last) {
+	if last := w.latest(); last != nil && call.repeats(last) {
 		select {
 		case <-last.done:
-			if last.answer != nil || last.err != nil {
+			if last.err != nil || last.answer != nil && call.settlesFor(*last.answer) {
 				return last
 			}
 		case <-patience:
@@ -153,20 +161,47 @@ func (w *worker) ask(call *exchange) *exchange {
 	}
 	select {
 	case w.calls <- call:
-		w.last.Store(call)
+		w.kept.Store(call)
+		w.last.Store(new(weak.Make(call)))
 		<-call.done
+		if call.room != math.MaxInt64 && call.bytes() > shortBytes {
+			w.kept.CompareAndSwap(call, nil)
+		}
 	case <-patience:
 	}
 	return call
 }
+
+func (w *worker) latest() *exchange {
+	if last := w.last.Load(); last != nil {
+		return last.Value()
+	}
+	return nil
+}
+
+func (call *exchange) bytes() int {
+	if call.answer == nil {
+		return len(call.request)
+	}
+	return len(call.request) + len(call.answer.text)
+}
+
+func (call *exchange) hasRoom(size int) bool { return call != nil && int64(size) <= call.room }
+
+// settlesFor reports whether a line is all of an answer that the call could use.
+func (call *exchange) settlesFor(l line) bool { return l.whole() || !call.hasRoom(l.size) }
 
 func (call *exchange) repeats(earlier *exchange) bool {
 	return call.place != resident.Place{} && call.place == earlier.place && bytes.Equal(call.matter, earlier.matter)
 }
 
 // isAnswer reports whether a line on descriptor 3 is meant as the call's answer. If it is no JSON, as with a NaN, the value then fails at once.
-func (call *exchange) isAnswer(line []byte) bool {
-	return bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) && bytes.Contains(line, strconv.AppendInt(nil, call.id, 10))
+func (call *exchange) isAnswer(l line) bool {
+	return l.first == '{' && (l.named == call || call.isNamedIn(l.text)) && call.settlesFor(l)
+}
+
+func (call *exchange) isNamedIn(text []byte) bool {
+	return bytes.Contains(text, strconv.AppendInt(nil, call.id, 10))
 }
 
 type answer struct {
@@ -179,12 +214,12 @@ type answer struct {
 // obey carries out an answer. Its state is kept as it is. What it emits goes into traces and errors, so secrets are hidden
 // in those texts. They never are in numbers, since a count may reach a PIN.
 func (w *worker) obey(ctx component.Context, key string, call *exchange) error {
-	if err := w.Reserve(ctx, call.answer); err != nil {
+	if err := w.Reserve(ctx, call.answer.text); err != nil {
 		return err
 	}
 	var exact answer
-	if err := wire.StrictJSON(bytes.TrimSpace(call.answer), &exact); err != nil || exact.ID != call.id {
-		return fmt.Errorf("an answer is JSON with id, and any of emit (a list), state and error (a text), but the worker wrote %.200q", call.secrets.Masked(call.answer))
+	if err := wire.StrictJSON(bytes.TrimSpace(call.answer.text), &exact); err != nil || exact.ID != call.id {
+		return fmt.Errorf("an answer is JSON with id, and any of emit (a list), state and error (a text), but the worker wrote %.200q", call.secrets.Masked(call.answer.text))
 	} else if exact.Error != nil {
 		return errors.New(cmp.Or(*exact.Error, "the worker gave an error without a cause"))
 	}

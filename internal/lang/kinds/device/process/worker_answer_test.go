@@ -12,7 +12,7 @@ func TestOnlyALineThatIsMeantAsTheAnswerIsTakenForIt(t *testing.T) {
 		`{"ready": true}`:             false,
 		`info: handling {"id": 4711}`: false,
 	} {
-		if got := (&exchange{id: 4711}).isAnswer([]byte(line)); got != want {
+		if got := (&exchange{id: 4711}).isAnswer(lineOf(line)); got != want {
 			t.Errorf("%q is the answer: %v", line, got)
 		}
 	}

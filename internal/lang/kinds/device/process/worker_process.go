@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ const (
 	// Waits count ticks, not time, so that a host that was paused does not blame a value for that.
 	tick         = 50 * time.Millisecond
 	maxLineBytes = 32 << 20
+	// A line of up to shortBytes is always kept whole, and so is a finished exchange.
+	shortBytes = 64 << 10
 	// Of what a worker prints besides its answers, the last keptBytes are kept, and the last quotedBytes explain a failure.
 	keptBytes, quotedBytes = 16 << 10, 300
 )
@@ -137,7 +140,7 @@ func (w *worker) start(ctx context.Context, site component.Site) (*child, error)
 			_, _ = c.process.Write(request) // The end of its output shows that it has gone.
 		}
 	}()
-	_, err = c.await(ctx, max(leastStart, w.timeout), `write {"ready": true}`, readiness.Match)
+	_, err = c.await(ctx, max(leastStart, w.timeout), `write {"ready": true}`, func(l line) bool { return readiness.Match(l.text) })
 	if err != nil && ctx.Err() == nil && c.printed.saysReady() {
 		w.prints.Store(true)
 		c.stop()
@@ -174,13 +177,17 @@ func (c *child) idle(ctx context.Context) (*exchange, error) {
 	}
 }
 
-func (c *child) overhear(line []byte) { _, _ = c.printed.Write(append(line, '\n')) } // which never fails
+func (c *child) overhear(l line) {
+	_, _ = c.printed.Write(append(bytes.TrimSuffix(l.text, []byte("\r")), '\n')) // which never fails
+}
 
 // lastWords returns what the process has printed since it was last asked.
 func (c *child) lastWords() string { return c.printed.take() + c.complaints.take() }
 
-func (c *child) answer(ctx context.Context, call *exchange) ([]byte, error) {
+func (c *child) answer(ctx context.Context, call *exchange) (*line, error) {
 	c.lastWords()
+	c.awaited.Store(call)
+	defer c.awaited.Store(nil)
 	select {
 	case c.requests <- call.request:
 	default:
@@ -189,7 +196,7 @@ func (c *child) answer(ctx context.Context, call *exchange) ([]byte, error) {
 	return c.await(ctx, c.timeout, "answer with the request's id", call.isAnswer)
 }
 
-func (c *child) await(ctx context.Context, limit time.Duration, duty string, wanted func(line []byte) bool) ([]byte, error) {
+func (c *child) await(ctx context.Context, limit time.Duration, duty string, wanted func(line) bool) (*line, error) {
 	for left := limit + tick; left > 0; { // The first tick may be due already.
 		select {
 		case line, more := <-c.lines:
@@ -197,7 +204,7 @@ func (c *child) await(ctx context.Context, limit time.Duration, duty string, wan
 				return nil, c.silence()
 			}
 			if wanted(line) {
-				return line, nil
+				return &line, nil
 			}
 			c.overhear(line)
 		case <-c.ticks.C:

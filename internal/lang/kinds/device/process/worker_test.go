@@ -31,6 +31,6 @@ func FuzzAWorkersAnswerGivesOnlyValuesOfItsTypes(f *testing.F) {
 	}
 	w := &worker{Signature: foreign.Signature{Out: component.IntType, State: component.ListOf(component.StringType)}}
 	f.Fuzz(func(t *testing.T, line []byte) {
-		_ = w.obey(typedContext{t: t, worker: w}, "", &exchange{answer: line, secrets: new(device.Secrets)})
+		_ = w.obey(typedContext{t: t, worker: w}, "", &exchange{answer: new(lineOf(string(line))), secrets: new(device.Secrets)})
 	})
 }
