@@ -49,6 +49,17 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 - The holder sees each blob's size, which blobs are equal, and about when each goes out of use.
 - A converted holder deletes its readable rows and files, but the store's log and tables are shared among all its Bodies, and keep dead bytes until they are reused. Its operator could have copied them at any time, so nothing was built to scrub them. Deleting the host's `data/` does it.
 
+### What a renewal needs
+
+These were argued from the code, and none was built.
+
+| Design | What stands in its way |
+|---|---|
+| Draw a new secret, and forget the old | The holder's files are then orphans, and the leader drops them. A value that only the holder and a sleeping laptop have would be on one disk. |
+| Keep the former secrets, seal under the newest, and try each | Nothing records which secret a blob has. A member that fetches one would ask for each name in turn, so a holder that denies the newest is told the name under the removed member's secret. |
+| Record the secret's number with each blob | This would do. The number must be stored with the reservation and each use, and reach a member that holds no replica. |
+| Derive each pass from the count of removals too | A member must still open the base and entries that were sealed before, so the old pass goes on working. It can be refused only after a new base, and never by a member that has slept since before the removal. |
+
 ## Evidence
 
 The simulator's stories `large-values-sealed` and `large-values-sealed-heirs` check every 20 ms that a majority's disks have each saved value, search all that the holder is sent for planted values and blobs' hashes, and require that dead blobs go.

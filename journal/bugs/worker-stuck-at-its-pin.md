@@ -30,3 +30,12 @@ An independent tester (a model) found the state in three more places. `TestAnEdi
 To store a reference in place of each secret was weighed. It would keep them out of the log too, but `secret set` would then rewrite the state, and with it any text that only happened to equal the old secret.
 So a secret that has been replaced is no longer hidden, if the worker brings it out of its state. The host no longer has it.
 That is still open, since a host could keep what it needs to know a former secret again. `TestAWorkersErrorShowsNoSecretThatHasBeenReplaced` is marked to fail.
+
+These fixes were argued, and none was built:
+
+| Design | What stands in its way |
+|---|---|
+| Keep the former secret on the host | A secret that its owner has replaced or removed would stay on every host's disk. |
+| Keep its length and a keyed hash | The key lies beside it, so a PIN or password can be guessed from that. A hash finds no escaped spelling, and a host that joined later has none. |
+| Hide each text of the given state in errors | It passes the marked test, but misses a secret that is only a part of such a text, and any that the worker emits. It also garbles causes that hold no secret. |
+| Store, with the state, where the secrets of that moment lie in it | This would do, on any host, and keeps nothing that the state lacks. It changes how a worker's state is stored, and the marks must outlast each answer and a `migrate`. |
