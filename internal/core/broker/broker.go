@@ -240,6 +240,7 @@ func (b *Broker) linger() {
 }
 
 func (b *Broker) cut() *Proposal {
+	b.noteTurns()
 	for _, s := range b.changed {
 		b.storeSession(s)
 		b.startPulse(s)

@@ -27,6 +27,29 @@ func (l *lineup) fedAt() view.Noted {
 	return l.last.fedAt
 }
 
+// turnsVersion is the first that stores a session's lastTurn.
+const turnsVersion = 6
+
+// noteTurns has the step store how far the times of each lineup with a queue have come. They run ahead of the arrivals,
+// so a new leader that went by those alone would date the rest of the queue before what has entered.
+func (b *Broker) noteTurns() {
+	if b.facts.View.Version < turnsVersion {
+		return
+	}
+	for _, l := range b.lineups {
+		for _, s := range l.inputs {
+			var turn view.Noted
+			if l.waits {
+				turn = s.Port.fedAt
+			}
+			if s.lastTurn != turn {
+				s.lastTurn = turn
+				b.touch(s)
+			}
+		}
+	}
+}
+
 // findLineups sorts the inputs into lineups.
 func (b *Broker) findLineups() {
 	meta := b.program.Metadata()

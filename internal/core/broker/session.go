@@ -84,6 +84,8 @@ type progress struct {
 	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
 	dropped, unreported uint64
 	cause               string
+	// lastTurn is an input's fedAt, for as long as its lineup has a queue.
+	lastTurn view.Noted
 }
 
 type session struct {
@@ -180,7 +182,7 @@ func (b *Broker) loadSessions() {
 			b.sessions[s.name()] = s
 		}
 		if s.Port != nil && !s.Ended {
-			b.ports = append(b.ports, s)
+			s.Port.fedAt, b.ports = s.lastTurn, append(b.ports, s)
 		}
 		if s.listener = b.listener(s.Fence.Listener); s.listener != nil {
 			s.listener.sessions[s.Fence.Conn] = s
@@ -255,6 +257,9 @@ func (p *progress) encode(data []byte) []byte {
 	for _, g := range p.stragglers {
 		data = wire.AppendUints(data, uint64(g.packet), g.place)
 	}
+	if p.lastTurn != (view.Noted{}) {
+		data = wire.AppendUints(wire.AppendInt(data, p.lastTurn.At), p.lastTurn.Epoch)
+	}
 	return data
 }
 
@@ -269,6 +274,9 @@ func (p *progress) decode(data []byte) error {
 	}
 	for range r.Count() {
 		p.stragglers = append(p.stragglers, straggler{uint16(r.Uint()), r.Uint()})
+	}
+	if r.More() {
+		p.lastTurn = view.Noted{At: r.Int(), Epoch: r.Uint()}
 	}
 	if len(p.stages) != p.flight.count {
 		r.Fail()
