@@ -66,3 +66,24 @@ That is one host on four cores of a busy machine, with four runs of the release 
 **What is left.** A replay itself still takes three to four times as long as in the release, which got its order wrong, and a message that can meet it waits for that.
 
 **Test.** `TestALampDoesNotWaitForTheReplayOfAnInputThatItNeverMeets` failed before.
+
+## A new leader went back in time
+
+**Found by** an independent tester (a model). The leader was killed during a replay for two inputs, and a gate behind them judged 8,799 of 20,017 values by the wrong message. 3b4e5495 shows it too.
+
+**Cause.** The messages did enter in order, but the program orders two inputs only by their times. All of a replay arrives with its deploy, and each change of input adds 8 ns to that.
+Only the leader's memory had the sum. The next leader began again at the deploy's time, and so dated the rest before what had entered. Any queue whose messages share an arrival was open to the same.
+
+**Fix.** From version 6, each input's progress includes the time of its last message, for as long as it or an input that it meets has a queue.
+
+| Option | Why not |
+|---|---|
+| Dating the rest by the new leader's clock | It stores nothing, but old messages would pass for new, and timers and other sources would pass them. |
+| Storing that time with every message | A message that does not wait would cost a write that it has no use for. |
+
+**Cost.** About ten bytes for each such input in a step, and one more write when the queue ends.
+
+**Test.** `TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered` failed before. On three real hosts with 40,000 messages, the leader was killed 50 to 300 ms after the deploy.
+Before the fix, each of six runs had 828 to 8,425 wrong values. With it, none of six had any. A kill straight after the deploy showed nothing on that machine, with or without the fix.
+
+**What is left.** Nothing new may be stored at version 5, so the bug stays until the version has risen. The test is marked to fail there.

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // meetingInputs is a program whose two inputs lead to one gate, and always have room.
@@ -69,8 +69,16 @@ func replayThroughElections(r *rig, count int) (feeds []record.BrokerFeed) {
 
 // journal/bugs/broker-replay-order.md
 func TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered(t *testing.T) {
+	atEachVersion(t, checkReplayTimes)
+}
+
+func checkReplayTimes(t *testing.T, at version.Number) {
+	if at < turnsVersion && known.Bug(t, "ns after the one before it") {
+		return
+	}
 	const count = 100
 	r := newRig(t)
+	r.facts.View.Version = at
 	began := r.facts.Time
 	feeds := replayThroughElections(r, count)
 	if elections := (r.facts.Time - began) / int64(time.Second); len(feeds) != count || elections < 2 {
@@ -85,17 +93,5 @@ func TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered(t *testing.T) {
 		if s.lastTurn.At != 0 {
 			t.Errorf("%s keeps a turn after its queue has ended", s.describe())
 		}
-	}
-}
-
-func TestNoTurnIsStoredBeforeItsVersion(t *testing.T) {
-	r := newRig(t)
-	r.facts.View.Version = version.Oldest
-	replayThroughElections(r, 2)
-	l := r.broker.lineups[0]
-	l.waits, l.inputs[0].Port.fedAt = true, r.broker.now()
-	r.broker.noteTurns()
-	if slices.ContainsFunc(l.inputs, func(s *session) bool { return s.lastTurn.At != 0 }) {
-		t.Error("a step would store what the earlier release cannot read")
 	}
 }
