@@ -22,7 +22,8 @@ A component that is already in that turn leaves the value ahead of it, since to 
 
 **What failed.** At first a meeting looked at the second bound after the first. Passing the first ended its pause between questions, so it asked without rest while another host stood still.
 
-**Cost.** Such a value carries about 25 more bytes, and a meeting takes them one at a time. Neither has been timed.
+**Cost.** A timer that waits, or whose component is stopped, keeps its place after the stuck value. So one that goes ahead can pass it, though it was due later.
+A value that is ahead carries about 25 more bytes, and a meeting takes them one at a time. Neither has been timed.
 
 **Tests.** `TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait` was marked to fail, and the first three in `runner/ahead_test.go` failed before. The fourth guards the second bound.
 The simulator's judge no longer excuses any swap behind a timer. It checks that a timer goes ahead only of what can have been stuck, and lets its values pass nothing earlier.

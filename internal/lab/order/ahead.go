@@ -8,18 +8,26 @@ import (
 
 // By rule 4, a timer that does not wait for what is stuck goes ahead of it, on all paths. No value changes its place for that.
 
+// lead is the turn that a component's timer went ahead of. pushed is set if it did so only to go before another such timer's value.
+type lead struct {
+	placed
+	component int
+	pushed    bool
+}
+
 // noteAhead follows a timer that has gone ahead of a turn, which must be no earlier than what can have been stuck.
 func (j *Judge) noteAhead(made *call, turn record.Origin) {
 	p := j.parts[made.component]
-	made.ahead, p.free = &placed{Origin: turn, epoch: j.runners}, true
+	made.ahead, p.free = &lead{placed: placed{Origin: turn, epoch: j.runners}, component: made.component}, true
 	j.Tally["timers that went ahead"]++
-	for _, in := range p.inlets { // It goes before what another such timer has emitted.
-		if len(in.waiting) > 0 && in.waiting[0].from != nil && in.waiting[0].from.ahead != nil {
+	for _, stopped := range made.stopped {
+		if p.upstream[stopped] && j.hasHadSince(stopped, turn.Time, made.present-leeway) {
 			return
 		}
 	}
-	for _, stopped := range made.stopped {
-		if p.upstream[stopped] && j.hasHadSince(stopped, turn.Time, made.present-leeway) {
+	for _, in := range p.inlets {
+		if len(in.waiting) > 0 && in.waiting[0].from != nil && in.waiting[0].from.ahead != nil {
+			made.ahead.pushed = true
 			return
 		}
 	}
@@ -34,7 +42,7 @@ func (j *Judge) hasHadSince(c int, at, since int64) bool {
 	}
 	waits := func(in *inlet) bool {
 		return slices.ContainsFunc(in.waiting, func(v *value) bool {
-			return isEarly(v.placed) || v.from != nil && v.from.ahead != nil && isEarly(*v.from.ahead)
+			return isEarly(v.placed) || v.from != nil && v.from.ahead != nil && isEarly(v.from.ahead.placed)
 		})
 	}
 	timers := j.replay.Timers(c)
@@ -43,13 +51,13 @@ func (j *Judge) hasHadSince(c int, at, since int64) bool {
 }
 
 // isAheadOf reports whether first stems from such a timer, and later from the turn that it went ahead of or a later one.
-// Timers that went ahead of one turn keep their order.
+// Timers that went ahead of one turn keep their order, unless one was still waiting or stopped as the other went.
 func (j *Judge) isAheadOf(first, later *call) bool {
 	if first.ahead == nil || first.ahead == later.ahead {
 		return false
 	}
 	turn, other := first.ahead.at(j.clock), later.at(j.clock)
-	if later.ahead != nil {
+	if later.ahead != nil && !later.ahead.pushed && !slices.Contains(first.stopped, later.ahead.component) {
 		return turn.Compare(new(later.ahead.at(j.clock))) < 0
 	}
 	return turn.Compare(&other) <= 0

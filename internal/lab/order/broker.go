@@ -2,6 +2,8 @@ package order
 
 import (
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // BrokerTopic is the one to which all of a Program's mqtt_outs publish. Each adds its number to ten times the value.
@@ -54,8 +56,20 @@ func (j *Judge) checkMeetingInBroker(published []*call, later *call) {
 		}
 		// The log does not say by which clock the broker went.
 		belongsAfter := first.Compare(&later.Origin) > 0 && isAfter(first.cause.clock, first, later) && isAfter(later.cause.clock, first, later)
-		if rule := j.brokenRule(first, later, belongsAfter, first.Time == later.Time); rule != "" {
+		belongsAfter = belongsAfter && j.runnersOf[later.first.Epoch] <= first.cause.epoch // or later began after first was handed over
+		if rule := j.brokenRule(first, later, belongsAfter, first.Time == later.Time); rule != "" && !j.wasPassedOnTheWay(first, laters) {
 			j.breach(first, later, "the broker published "+j.name(first.component)+"'s", rule)
 		}
 	}
+}
+
+// wasPassedOnTheWay reports whether a join on the way to first's output was told to let others pass, and did so with the value of this ancestry.
+func (j *Judge) wasPassedOnTheWay(first *call, ancestry []*call) bool {
+	for c := range j.parts[first.component].upstream {
+		isOfIt := func(made *call) bool { return made.passed && slices.Contains(ancestry, made.cause) }
+		if j.graph.Components[c].IfStuck == shape.Pass && slices.ContainsFunc(j.parts[c].calls, isOfIt) {
+			return true
+		}
+	}
+	return false
 }

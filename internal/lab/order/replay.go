@@ -48,8 +48,8 @@ type call struct {
 	overtaken, passed bool
 	// clock is the Body's, as it was then.
 	clock *view.Clock
-	// ahead is set if it stems from a timer that did not wait, and is the turn that the timer went ahead of.
-	ahead *placed
+	// ahead is set if it stems from a timer that did not wait.
+	ahead *lead
 	// stopped lists the components that were paused or had no host, and away the latter.
 	stopped, away []int
 	present       int64
@@ -191,7 +191,9 @@ func (j *Judge) ring(told runner.Testimony) {
 		return
 	}
 	t, place := timers[0], told.Origin
-	told.Origin = place.Due()
+	if told.Origin = place.Due(); place.IsAhead() { // It may share that place with a value.
+		told.Origin.Depth = place.Depth - told.Origin.Ahead(place.Turn()).Depth
+	}
 	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told), t.Noted)
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
 	// After two outages, calls from between them can have moved past a timer from before both.
@@ -200,7 +202,9 @@ func (j *Judge) ring(told runner.Testimony) {
 	if p.live && !j.replay.Instance(c).Paced {
 		ended = view.Noted{At: made.Now, Epoch: j.runners}
 	}
-	made.Birth = t.Late.Birth(ended)
+	if made.Birth = t.Late.Birth(ended); made.Carried.Epoch == 0 && told.Origin.Time == made.Time && told.Origin.Depth == 0 {
+		made.Carried = told.Origin.Carried // A further outage moves it as it does the values around it.
+	}
 	j.checkTimerTime(made, t, told)
 	if j.shareNextPlace(made, t, told); place.IsAhead() {
 		j.noteAhead(made, place.Turn().Origin())

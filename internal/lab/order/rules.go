@@ -272,7 +272,7 @@ func (j *Judge) noteTurn(made *call) {
 		return
 	}
 	last := calls[len(calls)-1]
-	if j.shareATurn(last, made) || last.ahead != nil && j.shareATurn(&call{placed: *last.ahead}, made) {
+	if j.shareATurn(last, made) || last.ahead != nil && j.shareATurn(&call{placed: last.ahead.placed}, made) {
 		made.stopped, made.away = union(made.stopped, last.stopped), union(made.away, last.away)
 	}
 }
