@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/path-falls-behind-a-timer.md and journal/bugs/rare-swaps-in-the-one-test.md.
@@ -156,4 +158,18 @@ func TestAClockThatReturnsSplitsNoTurnThatATimerHasGoneAheadOf(t *testing.T) {
 	if got := o.printed("panel"); strings.TrimPrefix(strings.ReplaceAll(" "+got, " 7", ""), " ") != "-1 11 100 -2 22" {
 		t.Errorf("the panel has %s", got)
 	}
+}
+
+func TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "panel has -1 11 100 22 -2") {
+		return
+	}
+	o := newOwner(t, `interval "clock" { every = "1h" }; fold "count" {; from = clock; start = 0; next = state + 1;};
+		sequence "it" {; from = count; key = value; steps = [{ emit = -value }, { wait = "61m", emit = value * 100 }];};
+		map "a" {; from = count; to = value * 11;}; map "b" {; from = a; to = value;}; output "panel" { from = [it, b] }`)
+	o.live(o.now + int64(61*time.Minute))
+	o.without("clock")
+	o.live(o.now + int64(70*time.Minute))
+	o.without()
+	o.shows("panel", "-1 11 100 -2 22")
 }

@@ -268,12 +268,17 @@ func (j *Judge) hasGoneRound(first, later *call) bool {
 // noteTurn has the rest of a turn at a strict join judged by what was stopped as it began. By rule 1, nothing may come between.
 func (j *Judge) noteTurn(made *call) {
 	calls := j.parts[made.component].calls
-	if len(calls) == 0 || !j.graph.Bypass(made.component).Strict {
+	if !j.graph.Bypass(made.component).Strict {
 		return
 	}
-	last := calls[len(calls)-1]
-	if j.shareATurn(last, made) || last.ahead != nil && j.shareATurn(&call{placed: last.ahead.placed}, made) {
-		made.stopped, made.away = union(made.stopped, last.stopped), union(made.away, last.away)
+	for _, last := range slices.Backward(calls) {
+		if j.shareATurn(last, made) || last.ahead != nil && j.shareATurn(&call{placed: last.ahead.placed}, made) {
+			made.stopped, made.away = union(made.stopped, last.stopped), union(made.away, last.away)
+			return
+		}
+		if !last.passed { // What a join has let others pass can be in front of the rest, on its connection.
+			return
+		}
 	}
 }
 
