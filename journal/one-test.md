@@ -47,7 +47,7 @@ About thirty other differences were mistakes of the judge's, most of them about 
 
 ## Runs of 10,000 new seeds
 
-Each took about three minutes on 32 busy cores, and had about 9.4 million calls. Failures include the judge's own mistakes, and the last column is apart from them.
+Each but the last took about three minutes on 32 busy cores, and each had about 9.4 million calls. Failures include the judge's own mistakes, and the last column is apart from them.
 
 | First seed | Commit | Failed | Showed a path behind a timer |
 |---|---|---|---|
@@ -55,8 +55,9 @@ Each took about three minutes on 32 busy cores, and had about 9.4 million calls.
 | 300001 | `d8cc5f93` | 10 | 59 |
 | 400001 | `78752a64` | 4 | 58 |
 | 500001 | `879166b5` | 3 | 45 |
+| 800001 | `183578d3` | 7 | No longer excused |
 
-A run from 200001, between the first two, had at least 25 failures. One of the last three was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are fixed.
+A run from 200001, between the first two, had at least 25 failures. Of the three from 500001, one was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are fixed, and that entry has the later ones.
 
 ## Broken runners
 
@@ -72,6 +73,7 @@ Nine are among the simulator's mutants. These are the first seeds that caught ea
 | A step of the time leaves timers behind | 21 |
 | The leader tells of no return | 73 |
 | A wait forgets its lateness | 73 |
+| A timer pushes stuck values behind it | 370 |
 
 ## What it does not show
 

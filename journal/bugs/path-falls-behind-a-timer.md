@@ -27,3 +27,8 @@ A value that is ahead carries about 25 more bytes, and a meeting takes them one 
 
 **Tests.** `TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait` was marked to fail, and the first three in `runner/ahead_test.go` failed before. The fourth guards the second bound.
 The simulator's judge no longer excuses any swap behind a timer. It checks that a timer goes ahead only of what can have been stuck, and lets its values pass nothing earlier.
+
+## Still open
+
+Nothing counts as stuck at a clock, a loop's `delay` or most devices, so the leader names no turn for them. A timer behind one that does not run still pushes its overdue tick behind it, and by the same code a saved reading.
+`TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock` is marked to fail. The likeliest fix is to count those for the turn, and for the second bound, but not for any wait.

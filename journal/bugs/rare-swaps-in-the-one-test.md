@@ -16,14 +16,22 @@ The judge now judges the rest of a turn at such a join by what was stopped as th
 
 **Cost.** A spaced `delay` whose paths meet asks the leader about each timer, and waits for what is stuck in front of it. That has not been timed.
 
+## After those fixes
+
+The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer (a model) played 910001 to 916000 at `1988dd8a`, and had 11. We traced the seven below. Ten others passed once those were mended, and one did not.
+
+| Seeds | Cause |
+|---|---|
+| 805205 | [A timer between two outages](timer-between-two-outages.md), which is partly fixed. |
+| 911968 | A timer did not wait for a paused `interval`. [That is open](path-falls-behind-a-timer.md#still-open). |
+| 805133 | The judge missed that a timer shared the place of a value that was ahead. |
+| 806324 | The judge held a timer that a value had only pushed ahead to the order of those that went ahead by themselves. |
+| 804434 | The judge compared two times in the broker by a clock that lacked a later step back. |
+| 803415, 913083 | A join that says `"pass"` had let others pass the value, which the judge did not follow as far as the broker. |
+
 ## Still open
 
-An independent reviewer (a model) then played the new seeds 910001 to 916000 at `1988dd8a`, which has all those fixes. Eleven failed. None has been traced, so some may be the judge's mistakes.
-Earlier runs counted about 50 swaps in 10,000 as a path behind a timer, which may have hidden these.
-
-| The judge says | Seeds |
-|---|---|
-| Paths from one source changed places | 911968, 912603, 913083, 915429 |
-| Paths changed the order that a component in front had chosen | 911145, 911818, 912546, 913040 |
-| A timer went before a value that was saved before it was due | 911518, 913664 |
-| A call saw another time than in a case | 911895 |
+| Seed | The judge says | What is known |
+|---|---|---|
+| 911895 | A join saw a time 0.17 s before that of a case, for a loop's value after an absence | The cause is not known. |
+| 1000886 | A spaced `delay`'s value was born 18 ms later than in a case | The timer shared the place of a stuck value, and the judge seems to take that place for its end. |
