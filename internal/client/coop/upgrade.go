@@ -263,6 +263,18 @@ func (r *upgrading) connect(i int) *client.Client {
 	return client.WithKey(r.certificate, r.targets[i].body, r.targets[i].Contact)
 }
 
+// visit has a group talk to one host, for hostPatience at most.
+func (r *upgrading) visit(ctx context.Context, group *errgroup.Group, i int, talk func(context.Context, *client.Client)) {
+	group.Go(func() error {
+		ctx, cancel := context.WithTimeout(ctx, hostPatience)
+		defer cancel()
+		c := r.connect(i)
+		defer c.Close()
+		talk(ctx, c)
+		return nil
+	})
+}
+
 // refusal returns the reason if a host has said no for good, and sure unless it may have done as it was told.
 func refusal(err error) (reason string, sure bool) {
 	failure, answered := errors.AsType[*api.Error](err)
@@ -287,13 +299,8 @@ func (r *upgrading) poll(ctx context.Context) {
 			r.plan.Declined(waves.Step{Host: i}, "it only dials out and has no relay, so nothing can reach it; run `bodyline upgrade` on it, or set a relay")
 			continue
 		}
-		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, hostPatience)
-			defer cancel()
-			c := r.connect(i)
-			defer c.Close()
+		r.visit(ctx, &asking, i, func(ctx context.Context, c *client.Client) {
 			r.news[i], failures[i] = c.Installation(ctx)
-			return nil
 		})
 	}
 	_ = asking.Wait()

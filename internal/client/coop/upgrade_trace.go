@@ -40,17 +40,12 @@ func (r *upgrading) leaveTraces(ctx context.Context, underWay bool) {
 		if !found || !h.deaf || h.traced == underWay || !r.inReach(i) {
 			continue
 		}
-		telling.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, hostPatience)
-			defer cancel()
-			c := r.connect(i)
-			defer c.Close()
+		r.visit(ctx, &telling, i, func(ctx context.Context, c *client.Client) {
 			err := p.trace(ctx, c, underWay)
 			// Only a host that is still polled is tried again, since a silent one would hold up every round.
 			if reason, _ := refusal(err); err == nil || reason != "" || r.news[i] == nil {
 				h.traced = underWay
 			}
-			return nil
 		})
 	}
 	_ = telling.Wait()
@@ -82,19 +77,14 @@ func (r *upgrading) findsTrace(ctx context.Context) bool {
 		if !carries {
 			continue
 		}
-		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, hostPatience)
-			defer cancel()
-			c := r.connect(i)
-			defer c.Close()
+		r.visit(ctx, &asking, i, func(ctx context.Context, c *client.Client) {
 			if reason, _ := refusal(c.LeaveWord(ctx, api.Word{Trial: t.word})); reason == "" {
-				return nil
+				return
 			}
 			// A whole binary has no next byte, so it may stand for a trace.
 			if has, err := c.OfferBinary(ctx, p.Binary); err == nil && (isTrace(has.Bytes) || has.Bytes == p.Size) {
 				found.Store(true)
 			}
-			return nil
 		})
 	}
 	_ = asking.Wait()

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 // A host that is alone in its Body, or has no majority, can tell nobody of its trial. So the command tells every host in reach
@@ -46,14 +47,9 @@ func (r *upgrading) leaveWord(ctx context.Context) {
 			continue
 		}
 		h.word = word // The next poll corrects that.
-		telling.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, hostPatience)
-			defer cancel()
-			c := r.connect(i)
-			defer c.Close()
+		r.visit(ctx, &telling, i, func(ctx context.Context, c *client.Client) {
 			reason, _ := refusal(c.LeaveWord(ctx, api.Word{Trial: word}))
 			h.deaf = reason != ""
-			return nil
 		})
 	}
 	_ = telling.Wait()
