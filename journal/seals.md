@@ -83,3 +83,12 @@ Between a change of the backup key and the next base, the copy opens only with b
 The home still believes what the holder says of disks and histories, so one that lies can stop a Body.
 
 These passed on real hosts: recovery from 35 copies that were taken through six kills, a full disk at the co-op, and three homes on one host. So did 40 simulated seeds that changed `holders` amid faults, and three that seated the holder after a thin snapshot.
+
+The simulator had recorded members' keys only beside a remote holder, because four seeded tests failed otherwise. It now records them as real hosts do.
+
+| Test that failed | Cause |
+|---|---|
+| A holder that goes wrong in a Body's first second | The product's, in [two ways](bugs/copy-ends-a-dispute.md) |
+| A host that has handed over | The test's. It took no plan for a second plan, when the host had no work. It now picks hosts that have some. |
+| No forwarded backlog for a replica | The test's. Its reader acknowledged after 5.8 s, and a replica waits for 6 s at most. Readers now acknowledge after 5 s at the latest. |
+| A copy leaves out the backlog | In one seed the holder had replayed a quarter of the backlog, which a thin snapshot sends again, and a save took over the test's 4 s. This is not mended. That test alone still runs without keys, and `TestAThinCopyLeavesOutWhatWasJustReplayed` shows the miss. |

@@ -12,24 +12,30 @@ func TestAHostThatHasHandedOverGoesWithoutInterruptingItsHeirs(t *testing.T) {
 	judged := 0
 	play := scripted(5, (*world).widenWindows, func(w *world) {
 		w.wait(3 * time.Second)
+		works := func(m *machine) bool { return w.newest.Plan.Employs(m.process.member.Self()) }
 		leaver := w.follower()
-		self, epoch := leaver.process.member.Self(), w.newest.Plan.Epoch
+		if working := filter(without(w.holders(), w.leader()), works); len(working) > 0 {
+			leaver = working[0]
+		}
+		self, epoch, worked := leaver.process.member.Self(), w.newest.Plan.Epoch, works(leaver)
 		defer w.handOver(leaver)()
 		for leaver.process != nil {
 			w.wait(ms)
 		}
-		if w.wait(timing.LossGather / 2); !w.newest.Plan.Employs(self) && len(w.newest.Plan.Refusals) == 0 {
-			if judged++; w.newest.Plan.Epoch != epoch+1 {
-				w.fail("a second plan followed at once, because %s", w.newest.Plan.Cause)
-			}
+		if w.wait(timing.LossGather / 2); w.newest.Plan.Employs(self) || len(w.newest.Plan.Refusals) > 0 {
+			return
+		}
+		// A host without work may go before any plan. For one with work, the checks above show that there was one.
+		if w.newest.Plan.Epoch > epoch+1 {
+			w.fail("a second plan followed at once, because %s", w.newest.Plan.Cause)
+		}
+		if worked {
+			judged++
 		}
 	})
-	for seed := range uint64(8) {
-		if result := play(seed); result.Failure != "" {
-			t.Errorf("seed %d: %s", seed, result.Failure)
+	for seed := uint64(0); seed < 8 || judged < 3; seed++ {
+		if result := play(seed); result.Failure != "" || seed > 100 {
+			t.Fatalf("seed %d, after %d in which work moved: %s", seed, judged, result.Failure)
 		}
-	}
-	if judged == 0 {
-		t.Error("in no seed could all the work move")
 	}
 }

@@ -66,6 +66,10 @@ func TestAReplicaThatNoCommitNeedsIsSentNoForwardedBacklog(t *testing.T) {
 			readers = append(readers, w.stall(f))
 		}
 		w.after(time.Second+time.Second/2, all(readers...))
+		// A backlog is about to go only if its readers say so within the bound. Left to themselves, they may take longer.
+		for _, f := range w.readers[:len(w.workload.Outputs)] {
+			w.after(timing.PostponeTime-time.Second, f.acknowledge)
+		}
 		on()
 		w.requireNoBacklogAt(back, backlog)
 	})

@@ -7,9 +7,8 @@ func (w *world) expectRemote() {
 	w.secrets = &secrets{planted: map[uint64]string{}, viewsAt: map[logPosition]lastViews{}}
 }
 
-// opener is the machine's. Only a world that expects a remote holder has any, which spares the others a record for each member.
 func (m *machine) opener() seal.Opener {
-	if m.secrets == nil {
+	if m.keyless {
 		return seal.Opener{}
 	}
 	return seal.OpenerOf(m.key[:])

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -19,12 +20,15 @@ func TestWaitingValuesStayOnAMajorityOfDisksThroughReturns(t *testing.T) {
 }
 
 // missABacklog plays some seeds in which a holder is off while values pile up, and links then need 7 s or more for those.
-func missABacklog(t *testing.T, then func(w *world, back, other *machine, on heal)) {
+func missABacklog(t *testing.T, then func(w *world, back, other *machine, on heal), prepare ...func(*world)) {
 	unlessShort(t)
 	t.Parallel()
 	adjust := func(w *world) {
 		w.light, w.onDisplays, w.withDevices = true, true, false
 		w.tuning = body.Tuning{CheckpointBytes: 8 << 10, ChunkBytes: 4 << 10}
+		for _, f := range prepare {
+			f(w)
+		}
 	}
 	requireSeeds(t, 3, scripted(3, adjust, func(w *world) {
 		defer w.guardCopies()()
@@ -61,13 +65,22 @@ func TestAHolderThatCommitsNeedCountsBeforeItHasTheBacklog(t *testing.T) {
 	})
 }
 
+func loseAnotherDuringTheReturn(w *world, back, other *machine, on heal) {
+	on()
+	w.wait(time.Second)
+	defer w.kill(other)()
+	w.requireSaveBeforeBacklog(back)
+}
+
 func TestACopyLeavesOutTheBacklogOnceCommitsNeedIt(t *testing.T) {
-	missABacklog(t, func(w *world, back, other *machine, on heal) {
-		on()
-		w.wait(time.Second)
-		defer w.kill(other)()
-		w.requireSaveBeforeBacklog(back)
-	})
+	missABacklog(t, loseAnotherDuringTheReturn, func(w *world) { w.keyless = true })
+}
+
+// With keys, as real hosts have, seed 0 begins by a replay. See journal/seals.md.
+func TestAThinCopyLeavesOutWhatWasJustReplayed(t *testing.T) {
+	if unlessShort(t); !known.Bug(t, "waited 4s for a save with the holder that is back") {
+		missABacklog(t, loseAnotherDuringTheReturn)
+	}
 }
 
 func TestAHolderThatHasMostOfTheBacklogKeepsItAndReplaysTheLog(t *testing.T) {

@@ -61,6 +61,8 @@ type Result struct {
 type world struct {
 	// secrets is nil unless the world expects a remote holder.
 	secrets *secrets
+	// keyless members record no key for seals, though real hosts always do.
+	keyless bool
 	// refusesClones makes a host keep its session with an original, as the real transport does.
 	refusesClones bool
 
