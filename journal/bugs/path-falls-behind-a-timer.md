@@ -21,6 +21,7 @@ A component that is already in that turn leaves the value ahead of it, since to 
 | The timer's value is marked as passing, as at an open join | It would also pass values that are only slow, and timers that were due before it. |
 
 **What failed.** At first a meeting looked at the second bound after the first. Passing the first ended its pause between questions, so it asked without rest while another host stood still.
+And a value kept the early place after a join had moved it, or where only times are kept. It was then taken for a late one and saw that time, so a wait behind it ended early (seed 1102610). There it now has its own place again.
 
 **Cost.** A timer that waits, or whose component is stopped, keeps its place after the stuck value. So one that goes ahead can pass it, though it was due later.
 A value that is ahead carries about 25 more bytes, and a meeting takes them one at a time. Neither has been timed.

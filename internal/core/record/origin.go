@@ -164,6 +164,9 @@ func (o Origin) Refined(seq uint64) Origin {
 
 // Coarse leaves only the times.
 func (o Origin) Coarse() Origin {
+	if o.IsAhead() {
+		o = o.Due()
+	}
 	return Origin{Time: o.Time, Now: o.Now, Carried: o.Carried, Birth: o.Birth}
 }
 

@@ -173,3 +173,17 @@ func TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock(t *testi
 	o.without()
 	o.shows("panel", "-1 11 100 -2 22")
 }
+
+func TestAValueThatWentAheadSeesItsOwnTimeBehindAJoin(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, doorRoundADelay+`input "bell" { type = int }; merge "all" { from = [it, bell] }; map "same" {; from = all; to = value;};
+		delay "wait" {; from = [all, same]; for = "5s";}; output "out" { from = wait }`)
+	o.tellLater("door", "1")
+	o.without("door")
+	o.tellLater("door", "2")
+	o.tellLater("bell", "3")
+	o.live(o.now + int64(10*time.Second))
+	if got := o.printed("out"); strings.Contains(got, "100") {
+		t.Errorf("the wait has ended early, and out has %s", got)
+	}
+}

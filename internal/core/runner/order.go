@@ -142,6 +142,10 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 		if origin.IsAhead() && origin.SharesTurn(&u.last) {
 			return u.staysAhead(origin)
 		}
+		// Past the turn that it went ahead of, a timer's value has its own place again, or it would be taken for a late one.
+		if due := origin.Due(); due.Compare(&u.last) > 0 {
+			return due
+		}
 		origin = origin.Behind(&u.last)
 	}
 	return origin
