@@ -18,7 +18,7 @@ The judge now judges the rest of a turn at such a join by what was stopped as th
 
 ## After those fixes
 
-The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer (a model) played 910001 to 916000 at `1988dd8a`, and had 11. We traced the seven below. Ten others passed once those were mended, and one did not.
+The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer (a model) played 910001 to 916000 at `1988dd8a`, and had 11. We traced the seven below. Ten others passed once those were mended, and 911895 once a value that went ahead [got its own place again](path-falls-behind-a-timer.md).
 
 | Seeds | Cause |
 |---|---|
@@ -33,5 +33,4 @@ The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer
 
 | Seed | The judge says | What is known |
 |---|---|---|
-| 911895 | A join saw a time 0.17 s before that of a case, for a loop's value after an absence | The cause is not known. |
 | 1000886 | A spaced `delay`'s value was born 18 ms later than in a case | The timer shared the place of a stuck value, and the judge seems to take that place for its end. |
