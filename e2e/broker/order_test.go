@@ -69,6 +69,7 @@ func TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin(t *testing.T) {
 	})
 }
 
+// A step of the broker publishes only 13 messages of this size, so the log falls behind even if the input comes in portions.
 func TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic(t *testing.T) {
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
@@ -83,7 +84,7 @@ func TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic(t *testing.T) {
 		mqtt_out "log" {
 		  from    = r.other
 		  topic   = "out/log"
-		  payload = "`+strings.Repeat("x", 2000)+`"
+		  payload = "`+strings.Repeat("x", 20000)+`"
 		}
 		mqtt_out "siren" {
 		  from  = r.smoke

@@ -57,3 +57,11 @@ A test of random programs on a real host hung in 2 of its first 18. An unread va
 
 **Tests.** `TestEachSourceKeepsItsOrderOnATopicWhileComponentsComeAndGo` fails for 16 of 20 programs without the topics, and for none of 400 with them.
 `TestAnOutputWaitsForAnOlderValueOnItsWayToAnother` and `TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin` were marked to fail. The simulator's programs have no kin yet.
+
+## The siren's test did not always make a backlog
+
+Under the race detector, `TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic` failed in 26 of 400 runs, and in 8 of 160 at `1a0b75b9`. Without the detector it passed 160 of 160.
+By reading, a step published 128 of its messages, so the log could keep up with an input that came in portions, and the siren then rightly came last.
+Its messages are now ten times as large, and it passed 87 of 87 under the detector.
+
+It is a weak guard in either form. With all outputs in one lane, the old form failed in 5 of 30 runs and the new in 8 of 38, probably because the siren shares its time with the last of the log.
