@@ -34,3 +34,8 @@ The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer
 | Seed | The judge says | What is known |
 |---|---|---|
 | 1000886 | A spaced `delay`'s value was born 18 ms later than in a case | The timer shared the place of a stuck value, and the judge seems to take that place for its end. |
+| 1200343 | A `"pass"` join took its values out of order | Not traced. |
+| 1201495 | Two paths of one timer changed places | Not traced. |
+
+The last two are the failures among 3,500 new seeds, on the order code of `a80018b5`. That build lacked `fa260be3`, which gives seeds a new meaning.
+Both seeds pass before the fixes of this page, so they may be regressions, though any change of the code also changes a seed's run.
