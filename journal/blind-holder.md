@@ -66,6 +66,22 @@ That check is what catches the mutant without views. No story forks by it, since
 Two runs of `bodylab coop` with 100 homes, on a machine that was overloaded with other work, had no violation. The holder took 0.04 cores in the calm, and 1,005 and 964 KiB a home at its peak.
 When all servers died at once, the slowest value took 1.3 and 2.1 s. The two runs of a readable holder that were to go between them did not finish starting in 120 s, so there is no comparison.
 
+With 750 homes, each kind of holder had one run of [the manual's command](../docs/coop-machines.md#measurements), with seed 7102, on a 32-vCPU AMD EPYC VM that ran nothing else. The blind one, at `d9a316ae`, had no violation.
+
+| Phase | Cores: relay; holder | Slowest favoured value, ms | In the crowd | Among bystanders | Plans |
+|---|---|---|---|---|---|
+| Calm | 0.08; 0.27 | 9 | 37 | 22 | 0 |
+| Killed | | 9 | 59 | 22 | 0 |
+| The return, of 19 s | 0.25; 0.66 | 17 | **3,303**, and 63 deliveries missing | 1,496 | 159 |
+| The next 10 s | 0.11; 0.42 | 68 | **1,108** | 891 | 16 |
+| Silent | | 6 | 97 | 62 | 0 |
+| The return, of 9 s | 0.32; 0.59 | 26 | 88 | 64 | 0 |
+| The servers die | 0.09; 0.55 | 792 | 2,265 | | 750 |
+| Without them | 0.07; 0.46 | 42 | 155 | | 0 |
+
+Every saved value was delivered in the end, so the missing ones were refused. Memory peaked at 749 KiB a home, of which the relay had 136. The first return is worse than any that a readable holder had in earlier runs, and we have not traced it.
+The readable holder, at `1a0b75b9`, was stopped after 250 s and gave no report. It took 0.75 cores in the calm, and its returns lasted 104 and 35 s. But the VM's cores waited 32 s for their host in that run, against 1 s, so this is no fair comparison.
+
 The first sweeps found these:
 
 - A lost disk has its vote again before its copy has come. If the leader died then, the readable holder led and refilled it. So a holder without any state must fetch, from a base that may not list it.

@@ -58,6 +58,93 @@ At 72 Bodies the work of a return nearly fills the five seconds, and the two aim
 The first budget fell to its floor on waves that had queued before its last cut, and then left cores idle for two seconds. Its good figure may be luck, and we did not repeat it.
 Waves are also a weak signal. A host sees only a few in 100 ms, and none shows a queue in a reader's process.
 
+## On a machine of its own
+
+**These runs are worse than those above.** The budget spares healthy Bodies somewhat, and outputs resume sooner. But new values come later, and more of them miss the five seconds.
+
+*Before* is `1a0b75b9`. *After* is `d9a316ae`, which also has [thin snapshots](segments.md), so no change is measured by itself. They took three turns each on a VM with 32 vCPUs of an AMD EPYC that ran nothing else.
+Eight fleets ran side by side, each under `taskset` on four cores, with its own `--machines 127.0.0.1:PORT` and the command above. Files were in memory unless a row says otherwise. No run lost a value or left one unknown.
+
+The first turns were disturbed. The VM's cores waited for their host for 84 s in all before, and 119 s after, against 3 to 21 s in the other turns. An input in the calm cost 7 to 13 µs in both builds.
+
+| Ten new seeds, 30 runs: median (worst) | Late recoveries | New, s | Any, s | Unserved, % | Runs under 1% |
+|---|---|---|---|---|---|
+| Before | 2, in 2 runs | 2.8 (5.7) | 2.5 (5.4) | 1.6 (35) | 14 |
+| After | 11, in 2 runs | 3.5 (7.8) | 2.3 (4.0) | 1.0 (31) | 15 |
+
+| Seed | Late | New, s | Any, s | Unserved, % |
+|---|---|---|---|---|
+| 389948295: before | 1; 0; 0 | 5.6; 3.9; 4.4 | 4.9; 2.7; 4.0 | 20.6; 9.8; 10.2 |
+| After | 5; 0; 0 | 7.2; 3.9; 4.9 | 2.4; 2.4; 2.9 | 15.1; 2.1; 6.6 |
+| 389948295, on the disk: before | 0; 0; 0 | 5.0; 4.4; 4.2 | 4.8; 4.0; 4.0 | 19.1; 8.6; 7.8 |
+| After | 6; 0; 0 | 6.1; 3.9; 4.0 | 4.3; 2.6; 3.0 | 24.2; 0.8; 8.1 |
+| 111581: before | 1; 0; 0 | 5.7; 3.1; 2.9 | 5.4; 3.1; 2.7 | 0.0; 0.0; 0.0 |
+| After | 0; 0; 0 | 4.0; 3.2; 3.1 | 3.0; 2.2; 1.9 | 0.0; 0.0; 0.0 |
+| 137770: before | 0; 0; 0 | 3.3; 3.1; 2.6 | 2.9; 2.6; 2.3 | 7.6; 1.2; 3.4 |
+| After | 0; 0; 0 | 4.4; 3.3; 3.5 | 2.9; 1.9; 1.0 | 1.8; 0.0; 0.0 |
+| 197540: before | 0; 0; 0 | 4.7; 3.2; 2.7 | 4.5; 2.6; 2.5 | 14.8; 5.9; 2.1 |
+| After | 0; 0; 0 | 4.9; 3.7; 3.6 | 3.7; 2.5; 2.4 | 14.4; 3.8; 0.5 |
+| 263553: before | 0; 0; 0 | 2.5; 2.5; 2.3 | 2.4; 2.5; 2.3 | 0.0; 0.1; 0.0 |
+| After | 0; 0; 0 | 3.5; 2.8; 3.5 | 3.0; 2.3; 3.2 | 1.4; 1.1; 1.3 |
+| 335902: before | 0; 0; 0 | 5.0; 4.8; 3.5 | 3.9; 3.6; 2.8 | 35.1; 14.7; 13.7 |
+| After | 10; 1; 0 | 7.8; 5.7; 3.5 | 4.0; 3.4; 1.9 | 30.9; 2.5; 1.1 |
+| 464360: before | 0; 0; 0 | 2.7; 2.1; 1.6 | 2.3; 2.1; 1.6 | 0.0; 0.1; 0.0 |
+| After | 0; 0; 0 | 2.9; 2.2; 1.9 | 2.9; 2.2; 1.9 | 4.2; 0.0; 0.0 |
+| 484899: before | 0; 0; 0 | 2.7; 2.9; 2.6 | 2.6; 2.8; 2.4 | 0.0; 0.2; 0.0 |
+| After | 0; 0; 0 | 4.3; 3.6; 3.5 | 4.0; 1.9; 1.9 | 0.9; 0.0; 0.0 |
+| 542776: before | 1; 0; 0 | 5.3; 2.4; 2.3 | 5.1; 2.4; 2.3 | 7.8; 2.1; 0.1 |
+| After | 0; 0; 0 | 3.6; 2.9; 2.8 | 2.2; 1.9; 1.8 | 10.0; 0.5; 0.0 |
+| 906422: before | 0; 0; 0 | 3.1; 2.7; 1.9 | 2.6; 2.3; 1.5 | 3.0; 0.2; 3.2 |
+| After | 0; 0; 0 | 4.5; 3.2; 2.9 | 2.5; 2.0; 1.7 | 11.7; 0.1; 0.0 |
+| 922199: before | 0; 0; 0 | 3.4; 2.8; 2.5 | 3.1; 2.4; 2.4 | 16.0; 8.4; 5.0 |
+| After | 0; 0; 0 | 4.8; 3.5; 3.4 | 3.8; 2.4; 1.9 | 17.0; 2.4; 2.5 |
+
+The command of [crowded hosts](bugs/crowded-hosts.md#one-late-recovery-from-end-to-end) ran beside those, on the disk. Its unserved share is for the churn.
+
+| Storm and churn | Late | New, s | Any, s | Unserved, % |
+|---|---|---|---|---|
+| Before | 0; 0; 0 | 4.4; 4.2; 3.5 | 4.0; 4.0; 3.1 | 2.0; 0.2; 1.3 |
+| After | 13; 0; 0 | 8.8; 3.6; 3.9 | 5.3; 2.1; 2.9 | 3.6; 0.1; 0.3 |
+
+The newer lab also times outputs that are held behind another source. To rule out both that and our own crowding, two fleets ran on another such VM, with `--skip-held` after. The waits for the host were 6 to 19 s before, and 8 to 28 s after.
+
+| Seed | Late | New, s | Any, s | Unserved, % |
+|---|---|---|---|---|
+| 389948295: before | 1; 0; 0 | 5.3; 4.4; 4.5 | 4.6; 3.3; 3.7 | 18.1; 21.0; 16.6 |
+| After | 0; 1; 0 | 4.9; 5.2; 4.6 | 2.4; 3.8; 2.8 | 11.7; 14.0; 13.7 |
+| 335902: before | 0; 0; 0 | 4.4; 4.3; 4.2 | 2.8; 2.9; 4.1 | 18.1; 19.2; 15.0 |
+| After | 1; 1; 0 | 5.2; 5.2; 4.0 | 2.9; 2.9; 2.9 | 18.7; 6.3; 4.7 |
+
+### The cost elsewhere
+
+These ran beside the two fleets, on cores of their own and on the disk. The CPU of the first two includes the client's.
+
+    taskset -c 30,31 bodylab bench --losses 0 --duration 12s --cores 2 --seed 7101 --shape SHAPE
+    taskset -c 24-29 go run ./devices --seed 7101 --duration 6s    # in bench
+
+| | CPU an input, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| `reference`: before | 117; 126; 108 | 2.2; 3.6; 4.2 | 5.6; 8.7; 8.0 |
+| After | 113; 151; 146 | 4.5; 2.7; 2.5 | 9.9; 6.8; 6.0 |
+| `mixed`: before | 132; 156; 162 | 7.8; 8.7; 8.6 | 14; 17; 17 |
+| After | 158; 155; 152 | 8.5; 8.6; 8.2 | 16; 16; 16 |
+| MQTT at 100 a second: before | 1,670; 2,104; 2,134 | 1.7; 2.1; 2.3 | 3.4; 4.6; 4.5 |
+| After | 2,200; 2,152; 1,948 | 2.5; 2.3; 2.1 | 5.6; 5.0; 3.7 |
+| At 1,000: before | 727; 923; 893 | 1.3; 2.1; 1.9 | 3.3; 5.8; 5.0 |
+| After | 924; 908; 900 | 2.4; 2.6; 2.0 | 8.1; 8.3; 5.7 |
+| At 5,000: before | 226; 246; 238 | 3.5; 4.0; 3.2 | 9.6; 11; 7.2 |
+| After | 248; 246; 237 | 3.8; 4.4; 3.4 | 11; 13; 8.6 |
+
+MQTT's latency was higher in most turns, but so was the wait for the VM's host, and we did not separate the two.
+`reference` looked dearer, so it ran again on a third VM, for 8 s with files in memory. Each turn had the seeds 7100 to 7103 side by side.
+
+| `reference` | CPU an input, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 124, 134, 120, 118; 133, 129, 133, 125; 129, 131, 134, 132 | 1.9–2.1 | 3.1–5.0 |
+| After | 133, 129, 128, 127; 129, 122, 134, 130; 149, 150, 127, 146 | 1.9–2.1, and once 3.7 | 3.6–4.7, and once 7.8 |
+
+The median is 130 µs before and 129 after. The last turn after was an eighth dearer, for a reason that is not known.
+
 ## Components that compute
 
 To measure those, we turned off the handing over by number, so that all 4.9 million values passed through runners.

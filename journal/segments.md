@@ -3,7 +3,7 @@
 **Decision.** From version 6, the snapshot for a follower that commits need leaves out the *segments*: the runs of stored values that it has never had.
 It acknowledges entries as soon as it has the state, and fetches the segments afterwards from any replica. Until then it is no copy of them.
 After a sleep of 120 s, the last plan came in 1.8 s where it had taken 4.0. **Alone, that met no target, and made more recoveries late.**
-Together with [the budget for drains](budget.md), one run had no violation, and every output delivered again within 1.8 s, against four late recoveries and 5.4 s in one with the budget alone.
+Together with [the budget for drains](budget.md), one run had no violation, but [that did not repeat](#on-a-machine-of-its-own). Outputs resume sooner than without either, and more new values are late.
 
 ## The problem
 
@@ -75,6 +75,18 @@ The hosts' logs show the step that this change is about. From the first election
 What follows the plan still grows with the absence, since 17 million values must be delivered on four cores. We had expected the late recoveries to go with the wait, and they rose.
 Probably all drains now begin at once and end together, where the wait used to stagger them, but we have not traced that. In the run with the budget no segment was fetched at all, since each had been read by then.
 At 40 s there is no gain, and two runs of three were slower to their last first value. A sleep of 1,200 s has not been run.
+
+### On a machine of its own
+
+The same command ran on four cores of a 32-vCPU AMD EPYC VM, beside seven other fleets, with files in memory. *Before* is `1a0b75b9`, and *after* is `d9a316ae`, which also has the budget.
+The VM's host disturbed the first turn of each. [The budget's entry](budget.md#on-a-machine-of-its-own) has the method, and the sleeps of 40 s. No run lost a value.
+
+| 120 s | Late | Late replacements of a holder | Any, s | New, s | Unserved, % |
+|---|---|---|---|---|---|
+| Before | 8; 9; 3 | 14; 16; 9 | 7.0; 7.3; 6.8 | 11.3; 10.5; 9.4 | 37; 30; 10 |
+| After | **14; 13; 12** | 5; 0; 0 | 4.8; 5.6; 3.5 | 13.3; 8.5; 8.2 | 41; 20; 15 |
+
+So outputs resume about 2 s sooner, and holders are mostly replaced in time. But **more recoveries are late,** and no run met the target of 3 s for any value or that of 1% unserved.
 
 ## What went wrong on the way
 

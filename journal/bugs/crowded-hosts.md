@@ -67,4 +67,4 @@ So the mean load misleads: a machine that is half busy has no time to spare just
 **A fix that failed.** Commit `450bb08e` let a holder that commits wait for get a snapshot, where that is smaller than the log. Two runs had 11 and 12 late recoveries, and their plans came no sooner, so it was undone.
 
 **The cause was the backlog** of the Bodies whose only display had slept. [Handing that over by number](../backlogs.md) ended the late recoveries in `--scenario sleep`, which plays these faults, at this density.
-[A budget for drains](../budget.md) then spared most of the other Bodies' inputs.
+[A budget for drains](../budget.md) then spared more of the other Bodies' inputs, but late recoveries came back. At `d9a316ae`, three runs of the command above had [13, 0 and 0](../budget.md#on-a-machine-of-its-own), against none before the budget.
