@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // By rule 4, a timer that does not wait for what is stuck goes ahead of it, on all paths. No value changes its place for that.
@@ -15,13 +16,13 @@ type lead struct {
 	pushed    bool
 }
 
-// noteAhead follows a timer that has gone ahead of a turn, which must be no earlier than what can have been stuck.
+// noteAhead follows a timer that has gone ahead of a turn, which must be no earlier than what can have been stuck, and need not be waited for.
 func (j *Judge) noteAhead(made *call, turn record.Origin) {
 	p := j.parts[made.component]
 	made.ahead, p.free = &lead{placed: placed{Origin: turn, epoch: j.runners}, component: made.component}, true
 	j.Tally["timers that went ahead"]++
 	for _, stopped := range made.stopped {
-		if p.upstream[stopped] && j.hasHadSince(stopped, turn.Time, made.present-leeway) {
+		if p.upstream[stopped] && j.maySkip(made, stopped) && j.hasHadSince(stopped, turn.Time, made.present-leeway) {
 			return
 		}
 	}
@@ -31,7 +32,35 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 			return
 		}
 	}
-	j.failf(made.component, "has its timer %v go ahead of %v, though nothing so early is stuck", made, moment(turn.Time))
+	j.failf(made.component, "has its timer %v go ahead of %v, though nothing so early is stuck that it may pass", made, moment(turn.Time))
+}
+
+// maySkip reports whether the manual's table lets a timer go on while something is stuck at a stopped component in front of it.
+func (j *Judge) maySkip(timer *call, stopped int) bool {
+	p, at := j.parts[timer.component], j.parts[stopped]
+	switch {
+	case !slices.Contains(timer.away, stopped): // The log does not say whether its pause is lasting.
+		return true
+	case at.live && at.timed && j.isSource(stopped) || j.closesLoop(stopped):
+		return true
+	case j.graph.Components[stopped].Edge == shape.Input && j.passesInputs(timer.component):
+		return true
+	}
+	return !p.judged && len(p.sources) > 1
+}
+
+// checkSkip holds a timer that went ahead to the rules on waiting, as any other, once its component takes what it has passed.
+func (j *Judge) checkSkip(timer, later *call) {
+	origin := timer.at(j.clock)
+	hasMoved := origin.Time != timer.Time && j.runnersOf[later.first.Epoch] > timer.epoch
+	if later.rings || hasMoved || j.replay.Instance(timer.component).Paced {
+		return
+	}
+	belongsAfter := origin.Compare(&later.Origin) > 0 && j.belongedAfter(timer, later)
+	rule := j.brokenRule(timer, later, belongsAfter, origin.Time == later.Time)
+	if rule != "" {
+		j.breach(timer, later, "it let its timer go ahead, and made", rule)
+	}
 }
 
 // hasHadSince reports whether a value or timer from a time or before is at a component. One that was paused may have just gone on a little.

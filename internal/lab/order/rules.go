@@ -87,6 +87,9 @@ func (j *Judge) checkOrder(later *call) {
 	tookLater := false
 	for i, first := range slices.Backward(p.calls) {
 		if j.isAheadOf(first, later) {
+			if first.rings && !tookLater {
+				j.checkSkip(first, later)
+			}
 			p.free, tookLater = true, tookLater || !first.rings
 			continue
 		}
@@ -299,5 +302,11 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	if len(j.carriers(ancestry)) < len(ancestry) && len(p.sources) == 1 { // It is a setting, which has waited with that input's values.
 		inInput = inInput || slices.ContainsFunc(slices.Collect(maps.Keys(p.sources)), isAway)
 	}
-	return inInput && (p.watched || !p.judged && j.graph.Components[first.component].IfStuck != shape.Wait)
+	return inInput && j.passesInputs(first.component)
+}
+
+// passesInputs reports whether a component goes on while a value is stuck in an input without a host.
+func (j *Judge) passesInputs(c int) bool {
+	p := j.parts[c]
+	return p.watched || !p.judged && j.graph.Components[c].IfStuck != shape.Wait
 }
