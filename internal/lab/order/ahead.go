@@ -27,12 +27,17 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 		}
 	}
 	for _, in := range p.inlets {
-		if len(in.waiting) > 0 && in.waiting[0].from != nil && in.waiting[0].from.ahead != nil {
+		if len(in.waiting) > 0 && j.isAheadOfTurn(in.waiting[0], made.ahead) {
 			made.ahead.pushed = true
 			return
 		}
 	}
 	j.failf(made.component, "has its timer %v go ahead of %v, though nothing so early is stuck that it may pass", made, moment(turn.Time))
+}
+
+// isAheadOfTurn reports whether a value stems from a timer that went ahead of the very same turn.
+func (j *Judge) isAheadOfTurn(v *value, turn *lead) bool {
+	return v.from != nil && v.from.ahead != nil && j.shareATurn(&call{placed: v.from.ahead.placed}, &call{placed: turn.placed})
 }
 
 // maySkip reports whether the manual's table lets a timer go on while something is stuck at a stopped component in front of it.
