@@ -68,6 +68,11 @@ func (j *Judge) checkSkip(timer, later *call) {
 	}
 }
 
+// wasDueBy reports whether a timer was due at the time that a value has brought to its component.
+func (j *Judge) wasDueBy(timer *call, brought int64) bool {
+	return j.clock.Corrected(timer.due.At, timer.due.Epoch) <= brought
+}
+
 // hasHadSince reports whether a value or timer from a time or before is at a component. One that was paused may have just gone on a little.
 func (j *Judge) hasHadSince(c int, at, since int64) bool {
 	p := j.parts[c]

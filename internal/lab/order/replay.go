@@ -50,6 +50,8 @@ type call struct {
 	clock *view.Clock
 	// ahead is set if it stems from a timer that did not wait.
 	ahead *lead
+	// due is that of its timer. brought is the time that its value came with, whatever timers have since done to the component's clock.
+	due, brought view.Noted
 	// stopped lists the components that were paused or had no host, and away the latter.
 	stopped, away []int
 	present       int64
@@ -167,6 +169,7 @@ func (j *Judge) take(told runner.Testimony) {
 	v := in.waiting[0]
 	in.waiting, in.taken = in.waiting[1:], in.taken+1
 	made := j.newCall(told, told.Input, v.at(j.clock), v.first)
+	made.brought = view.Noted{At: made.Now, Epoch: j.runners}
 	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))
 	if v.from != nil {
 		made.ahead = v.from.ahead
@@ -196,6 +199,7 @@ func (j *Judge) ring(told runner.Testimony) {
 	}
 	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told), t.Noted)
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
+	made.due = view.Noted{At: t.Due, Epoch: j.runners}
 	// After two outages, calls from between them can have moved past a timer from before both.
 	made.overtaken = made.Time > t.Due && made.Carried.Epoch != 0
 	ended := made.Noted(j.runners)

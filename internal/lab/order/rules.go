@@ -3,6 +3,7 @@ package order
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -84,13 +85,18 @@ func (j *Judge) checkOrder(later *call) {
 	if p.follows || j.closesLoop(later.component) { // Nothing waits for the values on their way back.
 		return
 	}
-	tookLater := false
+	// tookLater is set once a value that belongs after later has gone first. aheadSaw is the latest time of those that went ahead of it.
+	tookLater, aheadSaw := false, int64(math.MinInt64)
 	for i, first := range slices.Backward(p.calls) {
+		// A timer goes before any later value that its component takes, which is judged by itself.
+		pushed := first.rings && (tookLater || j.wasDueBy(first, aheadSaw))
 		if j.isAheadOf(first, later) {
-			if first.rings && !tookLater {
+			p.free = true
+			if !first.rings {
+				aheadSaw = max(aheadSaw, j.clock.Corrected(first.brought.At, first.brought.Epoch))
+			} else if !pushed {
 				j.checkSkip(first, later)
 			}
-			p.free, tookLater = true, tookLater || !first.rings
 			continue
 		}
 		if first.input == later.input || j.replay.Instance(later.component).Paced && first.rings != later.rings { // Its timers only set the pace.
@@ -114,8 +120,6 @@ func (j *Judge) checkOrder(later *call) {
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
 			p.free, later.overtaken = true, true
 		}
-		// A timer goes before any later value that its component takes, which is judged by itself.
-		pushed := first.rings && tookLater
 		tookLater = tookLater || belongsAfter && !first.rings
 		if rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time); rule != "" && !later.shares && !pushed {
 			j.breach(first, later, "it made", rule)
