@@ -69,11 +69,7 @@ func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
 	if p.live { // It sees the present, and passes the value's time on.
 		seen = told.Origin.Now
 	}
-	place := made.Time
-	if made.ahead != nil {
-		place = made.ahead.at(j.clock).Time
-	}
-	isLate := max(made.Now, int64(j.born(made.Birth))) > place+stale
+	isLate := max(made.Now, int64(j.born(made.Birth))) > made.Time+stale
 	if seen < made.Now && seen >= max(made.Time, j.clockOf(p)) && isLate {
 		made.Now = seen // A late value has met a backlog.
 	}
