@@ -206,8 +206,10 @@ func (j *Judge) ring(told runner.Testimony) {
 	if p.live && !j.replay.Instance(c).Paced {
 		ended = view.Noted{At: made.Now, Epoch: j.runners}
 	}
-	if made.Birth = t.Late.Birth(ended); made.Carried.Epoch == 0 && told.Origin.Time == made.Time && told.Origin.Depth == 0 {
-		made.Carried = told.Origin.Carried // A further outage moves it as it does the values around it.
+	made.Birth = t.Late.Birth(ended)
+	saved := record.Origin{Time: t.Noted.At}.Corrected(j.clock, t.Noted.Epoch)
+	if made.Carried.Epoch == 0 && saved.Time == made.Time {
+		made.Carried = saved.Carried // A further outage moves it as it does the values around it.
 	}
 	j.checkTimerTime(made, t, told)
 	if j.shareNextPlace(made, t, told); place.IsAhead() {
