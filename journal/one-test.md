@@ -75,6 +75,14 @@ Nine are among the simulator's mutants. These are the first seeds that caught ea
 | A wait forgets its lateness | 73 |
 | A timer pushes stuck values behind it | 370 |
 
+## Where the judge was too lax
+
+An independent reader (a model) found five such places after the judge had learnt of timers that go ahead. A timer could go ahead of anything stuck, even what it had to wait for. A waiting value could push it ahead of any turn.
+A value that was ahead excused timers that were not due at its time, and could see up to a second less though it was on time. And a timer's first epoch was copied from the runner.
+All five are now checked, and the seeds 1 to 1,800 still pass. A runner whose timers never wait failed 4 of the seeds 1 to 500 before, and fails 23 now. The second check has a unit test, but no broken runner has tried the last three.
+Some slack remains. Any timer may pass a paused component, and one that has several sources and leads to no comparison may pass anything stuck. A later value that is not ahead still excuses the timers before it, whatever its time.
+Timers go ahead rarely, 185 times in those 1,800 seeds.
+
 ## What it does not show
 
 - The log does not say which pauses were lasting, so any timer may pass a paused component. Nor does it say what was stopped as the broker took a value.
