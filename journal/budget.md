@@ -115,6 +115,23 @@ The newer lab also times outputs that are held behind another source. To rule ou
 | 335902: before | 0; 0; 0 | 4.4; 4.3; 4.2 | 2.8; 2.9; 4.1 | 18.1; 19.2; 15.0 |
 | After | 1; 1; 0 | 5.2; 5.2; 4.0 | 2.9; 2.9; 2.9 | 18.7; 6.3; 4.7 |
 
+### A deadline of one second
+
+We suspected that the deadline of 3.5 s uses up the margin. So `d9a316ae` took three turns with a copy whose `sendTime`, in `leader/drain.go`, was 1 s. Four fleets ran side by side, two of them with a sleep of 120 s.
+The first turns waited 20 and 24 s for the VM's host, and the others under 3 s. No run lost a value.
+
+| Sleep, seed and deadline | Late | New, s | Any, s | Unserved, % |
+|---|---|---|---|---|
+| 120 s, 389948295: 3.5 s | 14, 14; 10, 6; 13, 10 | 7.7, 8.4; 7.3, 6.7; 7.9, 7.0 | 3.9, 3.4; 2.9, 2.6; 5.0, 2.9 | 14, 21; 11, 8.6; 7.8, 9.2 |
+| **1 s** | 8, 0; 0, 0; 0, 0 | 5.3, 4.9; 4.6, 4.4; 4.4, 4.6 | 4.3, 3.6; 3.5, 3.5; 3.1, 3.5 | 8.5, 9.7; 5.0, 7.0; 5.3, 5.5 |
+| 40 s, 389948295: 3.5 s | 10; 0; 0 | 9.4; 3.7; 3.1 | 5.0; 2.1; 1.6 | 37; 0.4; 0.0 |
+| **1 s** | 0; 0; 0 | 4.8; 3.1; 2.4 | 4.6; 2.5; 2.3 | 14; 2.2; 1.7 |
+| 40 s, 335902: 3.5 s | 8; 0; 0 | 6.0; 3.7; 3.4 | 3.8; 2.7; 2.0 | 30; 0.7; 1.1 |
+| **1 s** | 0; 0; 0 | 4.1; 2.7; 2.5 | 2.7; 2.1; 2.2 | 12; 1.5; 1.2 |
+
+The shorter deadline had 8 late recoveries in one run of twelve, against 85 in eight runs. After 120 s it also spared healthy Bodies more. After 40 s, in the undisturbed turns, it left 1.2 to 2.2% unserved against 0 to 1.1%.
+It has not been run with the tests, the other seeds or the churn.
+
 ### The cost elsewhere
 
 These ran beside the two fleets, on cores of their own and on the disk. The CPU of the first two includes the client's.
