@@ -39,8 +39,8 @@ It looks when calls begin, and remembers an empty way until the next deploy.
 
 If a way is never empty after a deploy or a host's start, as behind a busy `delay`, a repeat of a failed call gets 504 with the failure's cause. A first try still gets 422.
 
-**Still open.** A later deploy that leads a copy from a side branch to the output can still answer a call that got 422. We first took that for a limit, since no answer can foresee a deploy.
-An independent reviewer (a model) noted that a Body could store the 422 with the call's key, or give 504 while any copy waits. `TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput` is marked to fail.
+**What that left.** A later deploy that led a copy from a side branch to the output could still answer a call that got 422. We first took that for a limit, since no answer can foresee a deploy.
+An independent reviewer (a model) noted that a Body could store the 422 with the call's key, or give 504 while any copy waits. `TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput` was marked to fail until the fourth fix.
 
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 
@@ -48,3 +48,15 @@ An independent reviewer (a model) noted that a Body could store the 422 with the
 
 **A fix that was undone.** Commit `f9a7845e` gave 422 only once every side branch that may hold a copy was idle. It passed the marked test, though not a case with two deploys.
 But beside a branch that is never idle, such as a long `delay` or a `changed`, every failed call then waited out its timeout and got 504. That is far likelier than the bug. Storing the 422 with the call's key would have no such cost.
+
+**Fourth fix.** Every fix above inferred what an earlier try had said. From version 6 that is recorded: a try with a key stores its outcome with the key's sender before it tells the caller, and the first that is stored counts (`record.Conclude`).
+While building it we found the reverse bug. A call was answered on one path and failed on another, `keep` dropped the answer, and after a deploy without the fork its repeat got 422. `TestACallThatWasAnsweredDoesNotFailOnceItsAnswerHasGone` failed before.
+
+| Option (argued, not built) | Why not |
+|---|---|
+| Store only failures | It leaves the reverse bug. And a try could answer between another's decision and its record. |
+| Let a failure in `errors` win | `dismiss` removes it, and an answer may have been given first. |
+| Have the deploy ask | Whoever confirms gets the wrong answer. |
+
+The search for an answer and the wait for an empty way stay. They keep a first 422 truthful, and serve a Body at version 5, which can store nothing and so keeps the fault of `3b4e5495` until its upgrade ends.
+A call with a key now asks the leader once more. It also takes a third commit, unless it is a first try that was answered, under one program, and no component before the output forks its value.

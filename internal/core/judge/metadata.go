@@ -253,6 +253,8 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.CloseSender != nil:
 		b.closeSender(*c.CloseSender)
 		return record.Result{}, nil
+	case c.Conclude != nil:
+		return b.conclude(c.Conclude)
 	case c.ShelveSenders != nil:
 		b.shelve(c.ShelveSenders)
 		return record.Result{}, nil

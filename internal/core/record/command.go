@@ -73,6 +73,7 @@ type Command struct {
 	Refused *Failure `json:"refused,omitempty"`
 	// Unconfirmed tells of such values whose devices may have sent them again.
 	Unconfirmed *Unconfirmed `json:"unconfirmed,omitempty" since:"6"`
+	Conclude    *Conclude    `json:"conclude,omitempty" since:"6"`
 	// BrokerAccess is outside the chain, which any watcher may read.
 	BrokerAccess *BrokerAccess `json:"broker_access,omitempty"`
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
@@ -220,6 +221,8 @@ type Watch struct {
 type Result struct {
 	// Sender answers OpenSender.
 	Sender *Sender `json:"sender,omitempty"`
+	// Outcome answers Conclude.
+	Outcome *CallOutcome `json:"outcome,omitempty"`
 	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
 	Cursor uint64 `json:"cursor,omitempty"`
 	// Duty also answers Claim.

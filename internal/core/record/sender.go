@@ -2,6 +2,8 @@ package record
 
 import (
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // OpenSender asks for a sender id. Opening a Name again gives a new id that carries on from the
@@ -32,7 +34,24 @@ type Sender struct {
 	Used uint64 `json:"used,omitempty"`
 	// Source marks the sender of a source's tenure.
 	Source bool `json:"source,omitempty"`
+	// Outcome is what the call that this sender carried has been told. It is never modified.
+	Outcome *CallOutcome `json:"outcome,omitempty" since:"6"`
 }
+
+// Conclude gives a call its outcome, unless it has one. The call is known by its input's first name and its sender's name.
+type Conclude struct {
+	FirstName string      `json:"first_name" since:"6"`
+	Sender    string      `json:"sender" since:"6"`
+	Outcome   CallOutcome `json:"outcome" since:"6"`
+}
+
+// CallOutcome has the clipped cause of a call's failure, or nothing if it was answered.
+type CallOutcome struct {
+	Failure string `json:"failure,omitempty" since:"6"`
+}
+
+// ConcludeSince is the first version that has the record Conclude.
+const ConcludeSince version.Number = 6
 
 // Range is the sequence numbers from First to Last.
 type Range struct {

@@ -36,6 +36,8 @@ type callPath struct {
 	// final has those of them whose failure leaves the call nothing that could still be answered.
 	final map[string]bool
 	keeps bool
+	// leavesNoCopy says that a call which is answered has no value left anywhere.
+	leavesNoCopy bool
 }
 
 func carriesCall(typeText string) bool {
@@ -79,7 +81,7 @@ func callPathsThrough(program *body.Program, component string, starts func(*shap
 			return first
 		})
 		if path.way[component] {
-			path.final = finalFailures(program, seen, starts)
+			path.final, path.leavesNoCopy = finalFailures(program, seen, starts), leavesNoCopy(program, output.Name, starts)
 			paths = append(paths, path)
 		}
 	}
@@ -148,10 +150,17 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if saved.Epoch == 0 { // An earlier try saved it, so the answer may be there already.
+	fresh := saved.Epoch != 0
+	if !fresh { // An earlier try saved it, so the answer may be there already.
 		expected.stop()
 		expected = d.expect(id, true)
 	}
+	answer, err := d.await(r, id, fresh, expected, patience)
+	return d.conclude(r, firstName, fresh, answer, err)
+}
+
+// await returns a saved call's answer or failure, or says why its outcome is unknown.
+func (d *callWatcher) await(r *Request, id string, fresh bool, expected expectation, patience time.Duration) (json.RawMessage, error) {
 	ctx, cancel := context.WithTimeoutCause(r.Context(), patience, api.Errorf(body.Unavailable, "the value is saved, but no answer has come in %v", patience))
 	defer cancel()
 	var setback string
@@ -167,7 +176,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 				continue
 			}
 			failed := api.Errorf(api.Failed, "%s", failure.cause)
-			switch ended, sole := d.awaitEnd(ctx, r, failure.failedAt, saved.Epoch != 0, expected); {
+			switch ended, sole := d.awaitEnd(ctx, r, failure.failedAt, fresh, expected); {
 			case sole:
 				return nil, failed
 			case ended:

@@ -6,15 +6,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/repeated-call-changes-outcome.md.
 func TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput(t *testing.T) {
 	NeedCurl(t)
-	if t.Parallel(); known.Bug(t, "the call gave 422, and its repeat 200") {
-		return
-	}
+	t.Parallel()
 	const source = `input "order" { type = { call = string, seats = int } }
 map "side" {; from = order; to = value; needs = [%s];}
 filter "checked" {; from = order; when = 1 %% value.seats < 0;}
@@ -25,7 +22,25 @@ output "news" {; from = [%s]; keep = "1h";}`
 	first, _ := app.CurlCallWithin("10s", "key", 0)
 	d.Do("deploy", Write(t, "next.hcl", strings.ReplaceAll(fmt.Sprintf(source, "", "checked, side"), ";", "\n")), "--discard", "news")
 	Eventually(t, "the answer", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
-	if again, _ := app.CurlCall("key", 0); first == 422 && again != first {
+	if again, _ := app.CurlCall("key", 0); first != 422 || again != first {
+		t.Errorf("the call gave %d, and its repeat %d", first, again)
+	}
+}
+
+func TestACallThatWasAnsweredDoesNotFailOnceItsAnswerHasGone(t *testing.T) {
+	NeedCurl(t)
+	t.Parallel()
+	const source = `input "order" { type = { call = string, seats = int } }
+filter "checked" {; from = order; when = 1 %% value.seats < 0;}
+output "news" {; from = [%s]; keep = 1;}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, "checked, order"), ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	first, _ := app.CurlCall("key", 0)
+	app.CurlCall("next", 1)
+	Eventually(t, "the first answer to go", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, "checked"), ";", "\n"))
+	if again, _ := app.CurlCallWithin("5s", "key", 0); first != 200 || again != 504 {
 		t.Errorf("the call gave %d, and its repeat %d", first, again)
 	}
 }
