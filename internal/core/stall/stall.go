@@ -194,7 +194,7 @@ func (f *search) links(c int) (edges []int) {
 
 func (f *search) writer(edge int) int { return f.Graph.Streams[f.Graph.Edges[edge].Stream].Owner }
 
-// stuckAt returns what is in front of a stopped component.
+// stuckAt returns what is in front of a stopped component, and the start value that it has yet to give.
 func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 	for _, edge := range edges {
 		if origin, waits := f.log.Waiting(edge); waits {
@@ -212,6 +212,9 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 	}
 	if origin, known := BeforeTimers(f.log, c); known {
 		found = append(found, stuck{origin: origin, cause: c, behind: c})
+	}
+	if account := &f.log.Accounts[c]; f.Graph.Components[c].Begins && !account.Begun && account.Version == 0 && f.Graph.Language >= graph.ChoicesSince {
+		found = append(found, stuck{origin: record.Origin{Time: f.log.Beginning(c), Seq: record.BeginSeq}, cause: c, behind: c})
 	}
 	return found
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -292,12 +291,13 @@ func (j *Judge) noteTurn(made *call) {
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
 func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	p, began := j.parts[first.component], ancestry[len(ancestry)-1].component
-	// Nothing waits for a clock or a loop that is stopped, or for the first call of a component that has never run.
-	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq {
+	// Nothing waits for a clock or a loop that is stopped.
+	if j.parts[began].live && j.parts[began].timed {
 		return slices.Contains(first.stopped, began)
 	}
-	// In a full Body, timers may be what makes room.
-	if first.rings && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && !slices.Contains(first.away, s) }) {
+	// In a full Body, timers may be what makes room. In front of a gate, a join that says "pass" lets other sources go as far.
+	passes := p.judged && j.graph.Components[first.component].IfStuck == shape.Pass && j.areStrangers(j.ancestry(first)[1:], ancestry[1:])
+	if (first.rings || passes) && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && !slices.Contains(first.away, s) }) {
 		return true
 	}
 	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.
@@ -307,6 +307,12 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 		inInput = inInput || slices.ContainsFunc(slices.Collect(maps.Keys(p.sources)), isAway)
 	}
 	return inInput && j.passesInputs(first.component)
+}
+
+// areStrangers reports whether no component has carried both of two values.
+func (j *Judge) areStrangers(a, b []*call) bool {
+	parted, _ := lastShared(j.carriers(a), j.carriers(b))
+	return parted == nil
 }
 
 // passesInputs reports whether a component goes on while a value is stuck in an input without a host.

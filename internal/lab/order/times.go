@@ -155,8 +155,12 @@ func (j *Judge) notePlan() {
 	j.latestMade = j.latestAtPlan
 }
 
+// readsALiveOne looks through those that have one input and no timers, and so only pass its times on.
 func (j *Judge) readsALiveOne(c int) bool {
-	return slices.ContainsFunc(j.graph.Components[c].From, func(link shape.Link) bool { return j.parts[link.Component].live })
+	return slices.ContainsFunc(j.graph.Components[c].From, func(link shape.Link) bool {
+		from := j.parts[link.Component]
+		return from.live && (!from.follows || j.readsALiveOne(link.Component))
+	})
 }
 
 // noteStep comes before the calls of one.
