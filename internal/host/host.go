@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/elastic"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
@@ -92,7 +91,6 @@ type Host struct {
 	waves  struct {
 		sync.Mutex
 		schedule.Waves
-		elastic elastic.Budget
 	}
 	builder builder
 	// lab is nil unless lab conditions are on.

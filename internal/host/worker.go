@@ -61,7 +61,6 @@ func (h *Host) WaveAnswered(queued time.Duration) {
 	h.waves.Lock()
 	defer h.waves.Unlock()
 	h.waves.Answered(queued)
-	h.waves.elastic.Answered(queued, now())
 }
 
 // crowded reports whether the host has many busy Bodies, and whether they queue behind each other, or behind those of other hosts on its machine.

@@ -33,7 +33,6 @@ type feed struct {
 	sibling *feed
 
 	begun, queued, parked, closed bool
-	draining
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow service.Follow
@@ -59,7 +58,6 @@ type feeds struct {
 	// recheck is set when a follower's stream or reader may have changed.
 	recheck    bool
 	unwatchDue time.Duration
-	drain
 }
 
 // feedIndex has the first feed of each stream.
@@ -144,7 +142,7 @@ func (l *Leader) credit(f *feed, bytes int) {
 }
 
 func (l *Leader) enqueue(f *feed) {
-	if !f.queued && !f.parked && !f.waits && f.credit > 0 {
+	if !f.queued && !f.parked && f.credit > 0 {
 		f.queued = true
 		l.queue = append(l.queue, f)
 	}
@@ -154,7 +152,6 @@ func (l *Leader) enqueue(f *feed) {
 func (l *Leader) pollFeeds() {
 	l.reindex()
 	l.pollStarved()
-	l.hurryPaced()
 	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.speculative.Touched()} {
 		if len(touched) >= waveFeeds {
 			l.habits[readers].Begin()
@@ -176,7 +173,6 @@ func (l *Leader) pollFeeds() {
 	}
 	clear(l.queue)
 	l.queue = l.queue[:0]
-	l.pollPaced()
 	l.speculative.Tidy()
 	if l.unwatchDue != timing.Never && l.member.Due(max(l.unwatchDue, l.openedAt+timing.UnwatchDelay)) {
 		l.unwatchIdle()
@@ -195,11 +191,7 @@ func (l *Leader) pump(f *feed) {
 			f.park()
 			return
 		}
-		most, paid := l.portion(f)
-		if most == 0 {
-			return
-		}
-		if l.chunks = read(f.stream, f.next, most, l.chunks[:0]); len(l.chunks) == 0 {
+		if l.chunks = read(f.stream, f.next, f.credit, l.chunks[:0]); len(l.chunks) == 0 {
 			return
 		}
 		for _, chunk := range l.chunks {
@@ -210,9 +202,7 @@ func (l *Leader) pump(f *feed) {
 				f.park()
 				break
 			}
-			if f.send(chunk); paid {
-				l.spend(len(chunk.Values))
-			}
+			f.send(chunk)
 		}
 		clear(l.chunks)
 	}

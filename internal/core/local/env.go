@@ -3,7 +3,6 @@ package local
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/elastic"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -34,8 +33,6 @@ type Env interface {
 	Called(times int)
 	// Turn says how long the loop has spent on this member since it last served another, and how long a piece of work may keep those waiting.
 	Turn() (spent, slice time.Duration)
-	// Allow is elastic.Budget.Allow, of the budget that the host's Bodies share.
-	Allow(claim *elastic.Claim) (bytes int, wait time.Duration)
 	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
 	Post(f func())
 	// Changed says that Member.View or Member.Program has changed.

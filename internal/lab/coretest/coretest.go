@@ -9,7 +9,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/elastic"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -48,21 +47,20 @@ func (e *Env) Finish() {
 	}
 }
 
-func (e *Env) Now() time.Duration                        { return e.Clock }
-func (e *Env) Wall() time.Time                           { return time.Unix(1_800_000_000, 0).Add(e.Clock) }
-func (*Env) Random() uint64                              { return 1 << 20 }
-func (e *Env) Send(to ident.Key, _ []byte, _ wire.Lane)  { e.SentTo[to]++ }
-func (*Env) Turn() (spent, slice time.Duration)          { return 0, time.Second }
-func (*Env) RoundTrip(ident.Key) time.Duration           { return 0 }
-func (*Env) Allow(c *elastic.Claim) (int, time.Duration) { return c.Unbounded() }
-func (*Env) Called(int)                                  {}
-func (*Env) Apart(_, _ func())                           {}
-func (e *Env) Unsent(ident.Key, wire.Lane) int           { return e.Backlog }
-func (e *Env) Go(work, then func())                      { e.jobs = append(e.jobs, work, then) }
-func (*Env) Post(f func())                               { f() }
-func (*Env) Changed()                                    {}
-func (*Env) Restart(error)                               {}
-func (*Env) Log(string, ...any)                          {}
+func (e *Env) Now() time.Duration                       { return e.Clock }
+func (e *Env) Wall() time.Time                          { return time.Unix(1_800_000_000, 0).Add(e.Clock) }
+func (*Env) Random() uint64                             { return 1 << 20 }
+func (e *Env) Send(to ident.Key, _ []byte, _ wire.Lane) { e.SentTo[to]++ }
+func (*Env) Turn() (spent, slice time.Duration)         { return 0, time.Second }
+func (*Env) RoundTrip(ident.Key) time.Duration          { return 0 }
+func (*Env) Called(int)                                 {}
+func (*Env) Apart(_, _ func())                          {}
+func (e *Env) Unsent(ident.Key, wire.Lane) int          { return e.Backlog }
+func (e *Env) Go(work, then func())                     { e.jobs = append(e.jobs, work, then) }
+func (*Env) Post(f func())                              { f() }
+func (*Env) Changed()                                   {}
+func (*Env) Restart(error)                              {}
+func (*Env) Log(string, ...any)                         {}
 
 // Member returns a member without a disk or peers.
 func Member() (*local.Facts, *peers.Set, *Env) {

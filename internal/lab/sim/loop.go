@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/elastic"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
@@ -26,8 +25,6 @@ const uptime = time.Hour
 type loop struct {
 	owner     *machine
 	scheduler *schedule.Scheduler
-	// allow, unless nil, stands for the host's budget for drains.
-	allow func(*elastic.Claim) (bytes int, wait time.Duration)
 	// waking is when the next round begins, unless one is under way or the loop rests.
 	waking  time.Duration
 	working bool
@@ -154,14 +151,6 @@ func (p *process) sendLater(from *end, message []byte, lane wire.Lane) {
 
 // Called learns how many calls the runner's round made.
 func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Duration(times) }
-
-// Allow implements body.Env.
-func (p *process) Allow(claim *elastic.Claim) (bytes int, wait time.Duration) {
-	if l := p.hostLoop(); l.allow != nil {
-		return l.allow(claim)
-	}
-	return claim.Unbounded()
-}
 
 // Turn implements body.Env.
 func (p *process) Turn() (spent, slice time.Duration) {
