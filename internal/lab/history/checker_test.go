@@ -449,3 +449,47 @@ func TestASummaryThatWasSavedWithoutRulesKeepsItsViolations(t *testing.T) {
 		t.Errorf("%d violations, want 4", all.Violations)
 	}
 }
+
+// BenchmarkBacklog times the check of values that come in long runs, as a backlog does.
+func BenchmarkBacklog(b *testing.B) {
+	const run = 1000
+	s := newStory(b, workload.Reference, 1, 0)
+	var values []workload.Value
+	var sent []time.Duration
+	for n := 0; n < b.N; n += run {
+		b.StopTimer()
+		path := n / run % len(s.senders)
+		output := s.program.Outputs[path]
+		values = values[:0]
+		for range run {
+			values = append(values, s.compute(output, s.send(path, saved))[0].Value)
+		}
+		s.Measure(0, []string{"all"})
+		b.StartTimer()
+		sent = s.Reader(s.program.Components[output].Name).Delivered(history.Deliveries{First: s.seqs[output] - run + 1, Values: values}, 0, sent[:0])
+	}
+	if found := s.Summary().First; len(found) > 0 {
+		b.Fatal(found)
+	}
+}
+
+func TestValuesThatComeTogetherAreEachChecked(t *testing.T) {
+	for rule, spoil := range map[history.Rule]func(values []workload.Value, at int) []workload.Value{
+		history.WrongResult: func(v []workload.Value, at int) []workload.Value { v[at].Hash++; return v },
+		history.Phantom:     func(v []workload.Value, at int) []workload.Value { v[at].Sender++; return v },
+		history.Repeated:    func(v []workload.Value, at int) []workload.Value { return slices.Insert(v, at, v[at]) },
+		history.Missing:     func(v []workload.Value, at int) []workload.Value { return slices.Delete(v, at, at+1) },
+	} {
+		for at := range 70 {
+			s := newStory(t, workload.Reference, 1, 8)
+			output, values := s.program.Outputs[0], []workload.Value(nil)
+			for range 71 {
+				values = append(values, s.compute(output, s.send(0, saved))[0].Value)
+			}
+			s.Reader(s.program.Components[output].Name).Delivered(history.Deliveries{First: 1, Values: spoil(values, at)}, 0, nil)
+			if found := s.Summary(); found.ByRule[rule] != 1 {
+				t.Errorf("with value %d %s, it found %v", at, rule, found.ByRule)
+			}
+		}
+	}
+}

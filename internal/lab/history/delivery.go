@@ -47,12 +47,7 @@ func (r Reader) Delivered(all Deliveries, now time.Duration, sent []time.Duratio
 	if l := r.output.latest; l != nil {
 		l.route.Prefetch(len(all.Values), habit)
 	}
-	for i := range all.Values {
-		if at, ok := r.checker.delivered(r.output, all.First+uint64(i), &all.Values[i], now); ok {
-			sent = append(sent, at)
-		}
-	}
-	return sent
+	return r.checker.delivered(r.output, all.First, all.Values, now, sent)
 }
 
 // output has first what each delivery needs, since a wave finds it in no cache.
@@ -85,7 +80,10 @@ func (c *Checker) Delivered(name string, d Delivery, now time.Duration) (sent ti
 	defer c.mutex.Unlock()
 	o := c.outputAt[c.position(name)]
 	c.number(o, d.Seq, 1, d.Epoch, d.Host)
-	return c.delivered(o, d.Seq, &d.Value, now)
+	if times := c.delivered(o, d.Seq, []workload.Value{d.Value}, now, make([]time.Duration, 0, 1)); len(times) > 0 {
+		return times[0], true
+	}
+	return 0, false
 }
 
 // number checks what consecutive deliveries have in common.
@@ -108,22 +106,35 @@ func (c *Checker) number(o *output, first uint64, count int, epoch uint64, host 
 	}
 }
 
-func (c *Checker) delivered(o *output, seq uint64, got *workload.Value, now time.Duration) (sent time.Duration, ok bool) {
-	switch l := o.laneOf(got); {
-	case l == nil || got.N < 1 || got.N > l.sender.sent() || !l.route.Passes(got.N):
-		c.violate(Phantom, "%s delivered %s at %d, which nobody sent that way", o.name, describe(got), seq)
-	case got.N <= l.last:
-		c.violate(Repeated, "%s delivered value %d of %s at %d, in epoch %d, after value %d",
-			o.name, got.N, l.sender, seq, o.epoch, l.last)
-	default:
-		l.advance(got.N)
-		if want := c.replay(l, got.N); *got != want {
-			c.violate(WrongResult, "%s delivered %s at %d, in epoch %d, not %s", o.name, describe(got), seq, o.epoch, describe(&want))
+// runValues of one lane are calculated together, stage by stage, so that the processor need not wait for each step of one.
+const runValues = 32
+
+// delivered checks an output's values from number seq on, and appends when those that should have come were sent.
+func (c *Checker) delivered(o *output, seq uint64, values []workload.Value, now time.Duration, sent []time.Duration) []time.Duration {
+	var room [runValues]workload.Value
+	for len(values) > 0 {
+		l, count := o.laneOf(&values[0]), 1
+		switch got := &values[0]; {
+		case l == nil || !l.carries(got.N):
+			c.violate(Phantom, "%s delivered %s at %d, which nobody sent that way", o.name, describe(got), seq)
+		case got.N <= l.last:
+			c.violate(Repeated, "%s delivered value %d of %s at %d, in epoch %d, after value %d",
+				o.name, got.N, l.sender, seq, o.epoch, l.last)
+		default:
+			count = l.advance(values[:min(len(values), runValues)])
+			run, want := values[:count], room[:count]
+			c.replay(l, run, want)
+			for i := range run {
+				if run[i] != want[i] {
+					c.violate(WrongResult, "%s delivered %s at %d, in epoch %d, not %s", o.name, describe(&run[i]), seq+uint64(i), o.epoch, describe(&want[i]))
+				}
+				sent = append(sent, l.sender.notes[run[i].N-l.sender.base-1].sent())
+			}
+			c.watch.delivered(l, run, now)
 		}
-		c.watch.delivered(l, got.N, now)
-		return l.sender.notes[got.N-l.sender.base-1].sent(), true
+		seq, values = seq+uint64(count), values[count:]
 	}
-	return 0, false
+	return sent
 }
 
 func (o *output) laneOf(v *workload.Value) *lane {
@@ -133,33 +144,46 @@ func (o *output) laneOf(v *workload.Value) *lane {
 	return o.latest
 }
 
-func (l *lane) advance(n int64) {
-	for skipped := l.last + 1; skipped < n; skipped++ {
-		if l.route.Passes(skipped) {
-			l.sender.learn(skipped, passedOver, l.output.name)
+// carries reports whether its sender has sent a value n that takes this route.
+func (l *lane) carries(n int64) bool { return 1 <= n && n <= l.sender.sent() && l.route.Passes(n) }
+
+// advance takes the first value, and those after it that may follow it along the lane. It returns how many that is.
+func (l *lane) advance(values []workload.Value) (count int) {
+	for ; count < len(values); count++ {
+		v := &values[count]
+		if v.Sender != values[0].Sender || v.Route != values[0].Route || v.N <= l.last || !l.carries(v.N) {
+			break
 		}
+		for skipped := l.last + 1; skipped < v.N; skipped++ {
+			if l.route.Passes(skipped) {
+				l.sender.learn(skipped, passedOver, l.output.name)
+			}
+		}
+		l.sender.learn(v.N, arrived, l.output.name)
+		l.last = v.N
 	}
-	l.sender.learn(n, arrived, l.output.name)
-	l.last = n
+	return count
 }
 
-// replay calculates the lane's value n, and notes what each shared port must have carried for it.
-func (c *Checker) replay(l *lane, n int64) workload.Value {
-	v := l.sender.Value(n)
+// replay calculates what a run of the lane's values should be, and notes what each shared port must have carried for them.
+func (c *Checker) replay(l *lane, run, want []workload.Value) {
+	for i := range run {
+		c.program.SetValue(&want[i], l.sender.input, l.sender.ID, run[i].N)
+	}
 	for _, stage := range l.route.Stages {
-		stage.Apply(&v)
-		if !c.anyPorts {
+		before := stage.Count
+		if stage.ApplyAll(want); !c.anyPorts || c.ports[stage.Component] == nil || !stage.Whole {
 			continue
 		}
-		if p := c.ports[stage.Component]; p != nil && stage.Whole {
-			mark := fingerprint(&v)
-			c.witness(p, stage.Count, mark, l.output.name)
+		p := c.ports[stage.Component]
+		for i := range want {
+			mark := fingerprint(&want[i])
+			c.witness(p, before+uint64(i)+1, mark, l.output.name)
 			if digest, shared := p.digests[stage]; shared {
 				p.digests[stage] = digest*0x100000001b3 + mark
 			}
 		}
 	}
-	return v
 }
 
 func describe(v *workload.Value) string {

@@ -268,21 +268,28 @@ func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
 	}
 }
 
-func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
+func (r *Recovery) delivered(l *lane, run []workload.Value, now time.Duration) {
 	if r == nil {
 		return
 	}
-	if r.held.delivered(l, n, now); len(r.waiting) == 0 {
+	if r.held.delivered(l, run, now); len(r.waiting) == 0 {
 		return
 	}
-	_, waiting := r.waiting[l.output]
-	if waiting && r.drained[l.output] == 0 {
+	if _, waiting := r.waiting[l.output]; !waiting {
+		return
+	}
+	if r.drained[l.output] == 0 {
 		r.resumed = now - r.since
 	}
-	if waiting && n < l.sender.afterLoss {
+	older := 0
+	for older < len(run) && run[older].N < l.sender.afterLoss {
+		older++
+	}
+	if older > 0 {
 		r.drainedAt = now
-		r.drained[l.output]++
-	} else if waiting {
+		r.drained[l.output] += older
+	}
+	if older < len(run) {
 		r.judge(l.output, now)
 		delete(r.waiting, l.output)
 		r.took, r.net = now-r.since, max(r.net, now-max(r.sent[l.output], r.since))

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/hearthnet/bodyline/internal/core/prefetch"
 )
@@ -128,16 +129,23 @@ func (r *Route) Passes(n int64) bool {
 
 // Apply changes v into what the stage emits for it. Call it for each stage of a route in turn,
 // for values that pass the route's filters, in the order in which the output delivered them.
-func (s *Stage) Apply(v *Value) {
-	s.Count++
-	switch {
+func (s *Stage) Apply(v *Value) { s.ApplyAll(unsafe.Slice(v, 1)) }
+
+// ApplyAll is Apply for each value in turn.
+func (s *Stage) ApplyAll(values []Value) {
+	s.Count += uint64(len(values))
+	switch salt, mark := int64(s.salt), int64(s.mark); {
 	case s.maps:
-		v.Hash = mix(v.Hash, int64(s.salt))
-		if s.mark != 0 {
-			v.Route = mix(v.Route, int64(s.mark))
+		for i := range values {
+			v := &values[i]
+			if v.Hash = mix(v.Hash, salt); mark != 0 {
+				v.Route = mix(v.Route, mark)
+			}
 		}
 	case s.fold != nil:
-		s.fold.apply(v, s.salt)
+		for i := range values {
+			s.fold.apply(&values[i], s.salt)
+		}
 	}
 }
 

@@ -26,7 +26,13 @@ type Value struct {
 
 // Value returns a sender's nth value for the input at this position. It is a pure function,
 // so nobody has to remember what was sent.
-func (p *Program) Value(input int, sender, n int64) Value {
+func (p *Program) Value(input int, sender, n int64) (v Value) {
+	p.SetValue(&v, input, sender, n)
+	return v
+}
+
+// SetValue is Value without the copy.
+func (p *Program) SetValue(v *Value, input int, sender, n int64) {
 	random := scramble(p.Seed ^ scramble(uint64(sender)<<40^uint64(n)))
 	key := p.keys.pick(random)
 	random = scramble(random)
@@ -38,10 +44,8 @@ func (p *Program) Value(input int, sender, n int64) Value {
 		text = longText()
 	}
 	start := int(random >> 52)
-	return Value{
-		Sender: sender, N: n, Route: int64(input), Hash: int64(random >> 8 % modulus),
-		Key: keyName(key), Pad: text[start : start+size],
-	}
+	v.Sender, v.N, v.Route, v.Hash = sender, n, int64(input), int64(random>>8%modulus)
+	v.Key, v.Pad = keyName(key), text[start:start+size]
 }
 
 // AppendJSON appends v as JSON. Generated text needs no escapes.
@@ -163,6 +167,7 @@ func (p *popularity) pick(random uint64) int {
 	}
 	slot, _ := bits.Mul64(random, uint64(p.ends[p.count-1]))
 	rank := int(p.nearest[slot/slotStride])
+	rank += int((p.ends[rank] - uint32(slot) - 1) >> 31) // The loop's first step, which a processor cannot foresee, without a branch.
 	for p.ends[rank] <= uint32(slot) {
 		rank++
 	}
