@@ -174,6 +174,8 @@ type Settings struct {
 	Address string `json:"address,omitempty"`
 	// Holders says how many hold while fewer than three members stay on: "one", "three", or nothing until the owner has chosen.
 	Holders string `json:"holders,omitempty"`
+	// BackupKey is the public half of the household's key to a remote holder's copy.
+	BackupKey string `json:"backup_key,omitempty"`
 }
 
 // SettingsChange changes the settings that it sets.
@@ -184,8 +186,9 @@ type SettingsChange struct {
 	ErrorsKeep     *string `json:"errors_keep,omitempty"`
 	MQTTAnonymous  *bool   `json:"mqtt_anonymous,omitempty"`
 	Holders        *string `json:"holders,omitempty"`
-	// Address can also be "none".
-	Address *string `json:"address,omitempty"`
+	// Address and BackupKey can also be "none".
+	Address   *string `json:"address,omitempty"`
+	BackupKey *string `json:"backup_key,omitempty"`
 }
 
 // Secret is a value that a host keeps for its sources and effects.

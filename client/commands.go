@@ -159,7 +159,11 @@ func (c *Client) Vouch(ctx context.Context) error { return c.VouchWithout(ctx) }
 // VouchWithout is Vouch with the owner's word that some members are switched off, or have restarted.
 // That is asked for if one was running when a rebooted holder shut down, and is now out of reach.
 func (c *Client) VouchWithout(ctx context.Context, off ...string) error {
-	return c.request(ctx, homeOnly, http.MethodPost, "/v1/vouch", api.Vouch{Off: off}, nil)
+	who := homeOnly
+	if c.home == (target{}) {
+		who = anyMember
+	}
+	return c.request(ctx, who, http.MethodPost, "/v1/vouch", api.Vouch{Off: off}, nil)
 }
 
 // Found makes the running host in Options.Dir the founder of one more Body.

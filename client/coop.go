@@ -8,10 +8,16 @@ import (
 	"github.com/hearthnet/bodyline/api"
 )
 
-// WithKey makes a Client that shows a key to these members of a Body.
-func WithKey(certificate *tls.Certificate, body string, members ...api.Contact) *Client {
+// Among makes a Client that shows a key to these members of a Body, and has no host of its own.
+func Among(certificate *tls.Certificate, body string, members ...api.Contact) *Client {
 	c := newClient(Options{Body: body})
 	c.certificate, c.members = certificate, members
+	return c
+}
+
+// WithKey is Among, with the first member that has just one address as the client's own host.
+func WithKey(certificate *tls.Certificate, body string, members ...api.Contact) *Client {
+	c := Among(certificate, body, members...)
 	for _, member := range members {
 		if len(member.Addrs) == 1 {
 			c.home = target{addr: member.Addrs[0], key: member.Key}

@@ -32,23 +32,36 @@ func (a *app) backupKey() *cobra.Command {
 	return &cobra.Command{
 		Use: "key FILE", Short: "Write a new private key for backups to a file, and print its public key", Args: takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			identity, err := age.GenerateX25519Identity()
+			recipient, err := writeBackupKey(args[0])
 			if err != nil {
 				return err
-			}
-			// A key that is replaced takes its backups with it.
-			file, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-			if err != nil {
-				return err
-			}
-			_, err = fmt.Fprintf(file, "# public key: %s\n%s\n", identity.Recipient(), identity)
-			if err := errors.Join(err, file.Sync(), file.Close(), durable.SyncFolder(filepath.Dir(args[0]))); err != nil {
-				return errors.Join(err, os.Remove(args[0]))
 			}
 			fmt.Fprintf(stderr, "Keep %s away from the hosts, and keep a copy: no backup opens without it.\n", args[0])
-			return a.say(map[string]string{"recipient": identity.Recipient().String()}, "%s", identity.Recipient())
+			return a.say(map[string]string{"recipient": recipient}, "%s", recipient)
 		},
 	}
+}
+
+// writeBackupKey returns the public half of a new key.
+func writeBackupKey(path string) (string, error) {
+	identity, err := age.GenerateX25519Identity()
+	if err != nil {
+		return "", err
+	}
+	// A key that is replaced takes its backups with it.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return "", err
+	}
+	_, err = fmt.Fprintf(file, "# public key: %s\n%s\n", identity.Recipient(), identity)
+	if err := errors.Join(err, syncWithName(file), file.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(path))
+	}
+	return identity.Recipient().String(), nil
+}
+
+func syncWithName(file *os.File) error {
+	return errors.Join(file.Sync(), durable.SyncFolder(filepath.Dir(file.Name())))
 }
 
 func recipientFlag(cmd *cobra.Command, keys *[]string) {

@@ -16,6 +16,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"text/tabwriter"
@@ -44,8 +45,10 @@ type app struct {
 
 	dir, body        string
 	addr, token, key string
-	json             bool
-	timeout          time.Duration
+	// home is a Body to reach with the key in the operator's folder.
+	home, operator string
+	json           bool
+	timeout        time.Duration
 }
 
 // Main runs the command line of this process, and returns its exit status.
@@ -117,6 +120,10 @@ func (a *app) root() *cobra.Command {
 		for _, command := range commands {
 			command.GroupID = title
 			root.AddCommand(command)
+			if slices.Contains(forOperators, command.Name()) {
+				command.Flags().StringVar(&a.home, "home", "", "the `name` of a Body in \"coop list\", to reach it with the operator's key")
+				a.operatorFlag(command.Flags())
+			}
 		}
 	}
 	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.service(), a.upgrade(), a.offer(), a.remove(), a.keep(), a.bodies())
@@ -124,7 +131,7 @@ func (a *app) root() *cobra.Command {
 	group("Values", a.send(), a.recv(), a.ack(), a.tap(), a.show(), a.query(), a.why())
 	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())
 	group("Ownership", a.tokens(), a.mqtt(), a.withRelay(a.set()), a.label(), a.secret(), a.folder(), a.certificate(), a.allow(), a.deny())
-	group("Many Bodies", a.coop(), a.relay())
+	group("Co-ops", a.enrolHome(), a.coop(), a.relay())
 	group("Repair", a.settle(), a.dismiss(), a.vouch(), a.forgo(), a.locate(), a.backup(), a.recover(), a.release())
 	root.AddCommand(a.version())
 	return root
@@ -196,7 +203,11 @@ type (
 // connected runs f with a client, for as long as it takes.
 func (a *app) connected(f clientAction) action {
 	return func(cmd *cobra.Command, args []string) error {
-		c, err := a.connect()
+		connect := a.connect
+		if cmd.Flags().Changed("home") {
+			connect = func() (*client.Client, error) { return a.connectAsOperator(cmd.Context()) }
+		}
+		c, err := connect()
 		if err != nil {
 			return err
 		}

@@ -14,9 +14,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/term"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -27,17 +30,45 @@ import (
 // coopApp is what the commands on many Bodies share.
 type coopApp struct {
 	*app
-	folder   string
 	selected []string
 }
 
 func (a *app) coop() *cobra.Command {
 	c := &coopApp{app: a}
 	cmd := family("coop", "Look after many Bodies with one operator's key",
-		c.create(), c.admit(), c.agree(), c.add(), c.list(), c.rollOut(), c.upgradeAll(), c.scheduleBackups(), c.replace(), c.revoke(), c.keep(), c.export(), c.forget())
-	cmd.PersistentFlags().StringVar(&c.folder, "operator", cmp.Or(os.Getenv("BODYLINE_OPERATOR"), dataFolder()+"-operator"), "the operator's `folder`, or $BODYLINE_OPERATOR")
+		c.create(), c.inviteHome(), c.expelHome(), c.admit(), c.agree(), c.add(), c.list(), c.rollOut(), c.upgradeAll(), c.scheduleBackups(), c.replace(), c.revoke(), c.keep(), c.export(), c.forget())
+	a.operatorFlag(cmd.PersistentFlags())
 	cmd.PersistentFlags().StringArrayVarP(&c.selected, "select", "s", nil, "only Bodies with this `KEY=VALUE` among their labels, or body=START of an identity; repeatable")
 	return cmd
+}
+
+// forOperators are the commands that take --home.
+var forOperators = []string{"status", "why", "plan", "history", "losses", "traffic", "dismiss", "settle", "vouch"}
+
+func (a *app) operatorFlag(flags *pflag.FlagSet) {
+	flags.StringVar(&a.operator, "operator", cmp.Or(os.Getenv("BODYLINE_OPERATOR"), dataFolder()+"-operator"), "the operator's `folder`, or $BODYLINE_OPERATOR")
+}
+
+// openOperator also knows the homes that have enrolled with the host in --dir.
+func (a *app) openOperator() (*coop.Operator, error) {
+	o, err := coop.Open(a.operator)
+	if err == nil {
+		o.Holder = a.hostFolder()
+	}
+	return o, err
+}
+
+func (a *app) connectAsOperator(ctx context.Context) (*client.Client, error) {
+	if a.home == "" || a.addr != "" || a.token != "" || a.body != "" {
+		return nil, usagef("--home takes a name, in place of --addr, --token and --body")
+	}
+	o, err := a.openOperator()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := a.bounded(ctx)
+	defer cancel()
+	return o.Connect(ctx, a.home)
 }
 
 func (c *coopApp) operating(f func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error) action {
@@ -52,7 +83,7 @@ func (c *coopApp) operating(f func(ctx context.Context, o *coop.Operator, job co
 		if c.body != "" {
 			return usagef("choose Bodies with --select here, as in --select body=%s", c.body)
 		}
-		o, err := coop.Open(c.folder)
+		o, err := c.openOperator()
 		if err != nil {
 			return err
 		}
@@ -68,7 +99,7 @@ func (c *coopApp) create() *cobra.Command {
 	return &cobra.Command{
 		Use: "init", Short: "Make an operator's key, or show it", Args: takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			o, err := coop.Create(c.folder)
+			o, err := coop.Create(c.operator)
 			if err != nil {
 				return err
 			}
@@ -90,6 +121,12 @@ func (c *coopApp) admit() *cobra.Command {
 			identity, err := hostdir.Require(c.hostFolder())
 			if err != nil {
 				return err
+			}
+			if allows := allowed[admission.Role]; allows != "" {
+				fmt.Fprintf(stderr, "%s `bodyline token revoke %s` ends it.\n", allows, shellWord(admission.Name))
+				if term.IsTerminal(int(os.Stdin.Fd())) && !c.json && !all && !confirm(cmd.Context(), "Admit it?") {
+					return errors.New("nothing was changed")
+				}
 			}
 			bodies := []string{c.body}
 			if all {
@@ -143,7 +180,7 @@ func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodie
 	}
 	addr = strings.Join(relayed, ",")
 	return c.say(map[string]any{"bodies": len(bodies), "addr": addr, "key": identity.Key},
-		"Admitted to %s. The operator finds this host with:\n  bodyline coop add %s %s", counted(len(bodies), "Body", "Bodies"), shellWord(addr), identity.Key)
+		"Admitted to %s. Unless you have enrolled, the operator must find this host with:\n  bodyline coop add %s %s", counted(len(bodies), "Body", "Bodies"), shellWord(addr), identity.Key)
 }
 
 func (c *coopApp) add() *cobra.Command {
@@ -164,23 +201,29 @@ func (c *coopApp) add() *cobra.Command {
 }
 
 func (c *coopApp) list() *cobra.Command {
-	return &cobra.Command{
+	var visits bool
+	cmd := &cobra.Command{
 		Use: "list", Short: "List Bodies with their health, program and hosts' versions; exit 1 if any needs attention", Args: takes(0, 0),
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, _ []string) error {
-			bodies, err := o.Survey(ctx, job.Selection)
-			if err != nil {
-				return err
+			bodies, incomplete := o.List(ctx, job.Selection)
+			if bodies == nil && incomplete != nil {
+				return incomplete
+			}
+			total, toVisit := len(bodies), slices.DeleteFunc(slices.Clone(bodies), func(b coop.Body) bool { return !b.Visit })
+			if visits {
+				bodies = toVisit
 			}
 			if err := c.showBodies(bodies); err != nil {
 				return err
 			}
-			total := len(bodies)
-			if ill := len(slices.DeleteFunc(bodies, func(b coop.Body) bool { _, ill := b.Health(); return !ill })); ill > 0 {
-				return fmt.Errorf("%d of %d Bodies need attention", ill, total)
+			if ill := len(slices.DeleteFunc(slices.Clone(bodies), func(b coop.Body) bool { _, ill := b.Health(); return !ill })); ill > 0 {
+				return errors.Join(fmt.Errorf("%d of %d Bodies need attention, and %d a visit", ill, total, len(toVisit)), incomplete)
 			}
-			return nil
+			return incomplete
 		}),
 	}
+	cmd.Flags().BoolVar(&visits, "visits", false, "only the Bodies whose trouble cannot be mended from here")
+	return cmd
 }
 
 func (c *coopApp) showBodies(bodies []coop.Body) (err error) {
@@ -201,6 +244,12 @@ func (c *coopApp) showBodies(bodies []coop.Body) (err error) {
 			}
 			versions := slices.Compact(slices.Sorted(maps.Values(b.Versions)))
 			health, _ := b.Health()
+			if b.Visit {
+				health = "VISIT: " + health
+			}
+			if b.Sealed {
+				b.Program = "(sealed)"
+			}
 			p.line("%s\t%.12s\t%s %s\t%d/%d\t%s\t%s", b.Name(), b.Body, b.Program, b.Text, up, len(b.Everyone()), list(versions), health)
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -39,9 +38,7 @@ type relayFlags struct {
 	listen, advertise, metrics, rate string
 }
 
-func (a *app) relayFolder() server.Folder {
-	return server.Folder(filepath.Join(a.folderGiven(), "relay"))
-}
+func (a *app) relayFolder() server.Folder { return server.FolderIn(a.folderGiven()) }
 
 func (a *app) relay() *cobra.Command {
 	var f relayFlags
@@ -83,7 +80,11 @@ func (a *app) runRelay(ctx context.Context, f relayFlags) error {
 	if err != nil {
 		return err
 	}
-	said := relaying{Relay: relay.Relay{Addr: addr, Key: s.Key()}.String(), Listen: listener.Addr().String(), PID: os.Getpid()}
+	name := relay.Relay{Addr: addr, Key: s.Key()}
+	if err := f.Folder.Announce(name); err != nil {
+		f.Logger.Warn("cannot note the relay's address, which `bodyline coop invite` needs", "error", err)
+	}
+	said := relaying{Relay: name.String(), Listen: listener.Addr().String(), PID: os.Getpid()}
 	if f.metrics != "" {
 		port, err := net.Listen("tcp", f.metrics)
 		if err != nil {
@@ -96,7 +97,7 @@ func (a *app) runRelay(ctx context.Context, f relayFlags) error {
 		go func() { _ = metrics.Serve(port) }() // It ends only by Close.
 		said.Metrics = port.Addr().String()
 	}
-	whom := "the homes that you admit with `bodyline relay admit`"
+	whom := "the homes that enrol, or that you admit with `bodyline relay admit`"
 	if f.Open {
 		whom = "every home"
 	}

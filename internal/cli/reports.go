@@ -55,7 +55,7 @@ func (a *app) status() *cobra.Command {
 			if err := a.print(status, func(p *page) { showStatus(p, status) }); err != nil {
 				return err
 			}
-			if fromAnother(status, c.HomeKey()) {
+			if a.home == "" && fromAnother(status, c.HomeKey()) {
 				return fmt.Errorf("this host is not answering, so that is what %s knows", status.Host)
 			}
 			return nil

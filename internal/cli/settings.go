@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 )
 
 func (a *app) set() *cobra.Command {
@@ -26,13 +27,14 @@ func (a *app) set() *cobra.Command {
 		Use: "set [SETTING VALUE]", Short: "Show or change the Body's settings", Args: takes(0, 2),
 		Long: "The settings are:\n" +
 			"  address IP/BITS|local|none   has a free address, such as 192.168.1.50/24, and a .local name follow a live host; local is only the name\n" +
+			"  backup-key age1...|none      also opens a remote holder's copy, beside the keys of scheduled backups; see `bodyline backup key`\n" +
 			"  holders one|three            while fewer than three members stay on: one runs at night on one disk, three loses nothing with a disk\n" +
 			"  limit SIZE                   bounds state and backlog together, such as 8GiB\n" +
 			"  errors-keep all|COUNT|AGE    lets the error stream drop unread values past so many, or older than an age such as 24h\n" +
 			"  mqtt-anonymous true|false    lets anyone who can reach the MQTT broker use every topic without a password\n" +
 			"  strict-roll-call true|false  true by default; if false, a rebooted holder does not wait for holders that were away before\n" +
 			"  trust-reboots true|false     makes it wait for none; only if no disk image is ever restored or cloned",
-		ValidArgsFunction: completeChoices("address", "holders", "limit", "errors-keep", "mqtt-anonymous", "strict-roll-call", "trust-reboots"),
+		ValidArgsFunction: completeChoices("address", "backup-key", "holders", "limit", "errors-keep", "mqtt-anonymous", "strict-roll-call", "trust-reboots"),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
 			fetch := c.Settings
 			if len(args) > 0 {
@@ -46,9 +48,9 @@ func (a *app) set() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v\nerrors-keep\t%s\nmqtt-anonymous\t%v\naddress\t%s\nholders\t%s",
+			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v\nerrors-keep\t%s\nmqtt-anonymous\t%v\naddress\t%s\nholders\t%s\nbackup-key\t%s",
 				size(settings.LimitBytes), settings.StrictRollCall, settings.TrustReboots, settings.ErrorsKeep, settings.MQTTAnonymous, cmp.Or(settings.Address, "none"),
-				cmp.Or(settings.Holders, "not chosen"))
+				cmp.Or(settings.Holders, "not chosen"), cmp.Or(settings.BackupKey, "none"))
 		}),
 	}
 }
@@ -65,6 +67,11 @@ func parseSetting(args []string) (change api.SettingsChange, err error) {
 		change.LimitBytes = new(int64(bytes))
 	case args[0] == "address":
 		change.Address = &args[1]
+	case args[0] == "backup-key":
+		if _, err := archive.Recipients(args[1:]); err != nil && args[1] != host.None { // A private key must not reach a host.
+			return change, usageError{err}
+		}
+		change.BackupKey = &args[1]
 	case args[0] == "holders":
 		change.Holders = &args[1]
 	case args[0] == "errors-keep":
@@ -76,7 +83,7 @@ func parseSetting(args []string) (change api.SettingsChange, err error) {
 	case args[0] == "trust-reboots":
 		change.TrustReboots, err = parseSwitch(args)
 	default:
-		return change, usagef("the settings are address, holders, limit, errors-keep, mqtt-anonymous, strict-roll-call and trust-reboots, not %q", args[0])
+		return change, usagef("the settings are address, backup-key, holders, limit, errors-keep, mqtt-anonymous, strict-roll-call and trust-reboots, not %q", args[0])
 	}
 	return change, err
 }

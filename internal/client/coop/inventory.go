@@ -21,6 +21,8 @@ const inventoryFile = "inventory.json"
 type inventory struct {
 	Hosts  map[ident.Key][]string `json:"hosts"`
 	Bodies map[string]api.Summary `json:"bodies"`
+	// Names gives the name under which each Body enrolled, as the co-op's holder last said.
+	Names map[string]string `json:"names,omitempty"`
 	// Texts gives the program that each Body was last sent, or seen to take up.
 	Texts map[string]string `json:"texts"`
 	// Own gives the texts that each Body was sent, oldest first, from the last that it is known to have run.

@@ -13,9 +13,9 @@ func (o *Operator) Exporter(selection Selection) http.Handler {
 	var surveying sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		surveying.Lock()
-		bodies, err := o.Survey(r.Context(), selection)
+		bodies, err := o.List(r.Context(), selection)
 		surveying.Unlock()
-		if err != nil {
+		if bodies == nil && err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
@@ -33,6 +33,7 @@ func gauges(bodies []Body) *prometheus.Registry {
 		}
 	}
 	healthy := gauge("healthy", "1 if a member answers, the Body has no trouble, and each holder is up or known to sleep.")
+	visit := gauge("needs_visit", "1 if no member answers, or the Body's trouble lies in a machine at home.")
 	reached := gauge("reached", "1 if a member of the Body answers.")
 	survives := gauge("survives", "Further holders that the Body can lose.")
 	troubles := gauge("troubles", "Troubles that need attention, by kind.", "kind")
@@ -43,6 +44,7 @@ func gauges(bodies []Body) *prometheus.Registry {
 	for _, b := range bodies {
 		_, needsAttention := b.Health()
 		healthy(b, one[!needsAttention])
+		visit(b, one[b.Visit])
 		if reached(b, one[b.Reached]); !b.Reached {
 			continue
 		}

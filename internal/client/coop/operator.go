@@ -24,7 +24,9 @@ const keyFile = "key.pem"
 
 // Operator is a key, and the hosts and Bodies that it has met.
 type Operator struct {
-	Key         ident.Key
+	Key ident.Key
+	// Holder is the folder of the host with which homes enrol, if that is on this machine.
+	Holder      string
 	dir         string
 	certificate tls.Certificate
 }

@@ -31,6 +31,10 @@ type Body struct {
 	api.Summary
 	// Reached is false if no member answered. The Summary is then the last one heard.
 	Reached bool `json:"reached"`
+	// Sealed says that this is only what the co-op's holder sees, without the members' names, the program or its troubles.
+	Sealed bool `json:"sealed,omitempty"`
+	// Visit says that somebody must go there.
+	Visit bool `json:"visit,omitempty"`
 	// Versions gives the version of each member that answered, by name.
 	Versions map[string]string `json:"versions,omitempty"`
 }
@@ -67,6 +71,17 @@ func (b Body) Health() (summary string, needsAttention bool) {
 		return "ok", false
 	}
 	return "down: " + strings.Join(down, ", "), needsAttention
+}
+
+// needsVisit reports whether what ails the Body lies in a machine or its link, which no command can mend.
+func (b Body) needsVisit() bool {
+	_, ill := b.Health()
+	gone := slices.ContainsFunc(b.Members, func(m api.MemberSummary) bool { return !m.Up && !m.Sleeps })
+	// A sealed account has the co-op's own disk, and none at home.
+	broken := slices.ContainsFunc(b.Troubles, func(t api.Trouble) bool {
+		return t.Kind == api.Copied || t.Kind == api.OldImage || t.Kind == api.BadDisk && !b.Sealed
+	})
+	return !b.Reached || ill && gone || broken
 }
 
 // current reports whether the Summary can be built on. Otherwise anything may have happened since.
@@ -132,6 +147,10 @@ type survey struct {
 	// before is the inventory that the survey began with.
 	before inventory
 	asked  map[ident.Key][]string
+	// homes have enrolled, and names has their names. If the co-op's holder could not be asked, withoutHomes says why.
+	homes        map[string]api.EnrolledHome
+	names        map[string]string
+	withoutHomes error
 
 	mu       sync.Mutex
 	bodies   map[string]Body
@@ -159,6 +178,17 @@ func (o *Operator) survey(ctx context.Context, also api.Contact) (*survey, error
 		partial: map[ident.Key]bool{}, consents: map[membership]*api.Consent{}, disbelieved: map[ident.Key][]string{}, failures: map[ident.Key]error{},
 	}
 	hosts := maps.Clone(before.Hosts)
+	if s.homes, s.withoutHomes = o.homes(ctx); s.homes == nil {
+		s.names = before.Names
+	} else {
+		s.names = map[string]string{}
+	}
+	for id, home := range s.homes {
+		s.names[id] = home.Name
+		if contact, found := door(home); found { // The household may have admitted the operator since.
+			hosts[contact.Key] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts[contact.Key], contact.Addrs))))
+		}
+	}
 	if len(also.Addrs) > 0 {
 		hosts[also.Key] = slices.Concat(hosts[also.Key], also.Addrs)
 	}
@@ -225,6 +255,9 @@ func (s *survey) askAt(ctx context.Context, o *Operator, host api.Contact) (*api
 	for _, summary := range census.Bodies {
 		// Only a member speaks for a Body, or one Body's host could pass for another's.
 		b, last := Body{Summary: summary, Reached: true}, Body{Summary: s.before.Bodies[summary.Body]}
+		if home, enrolled := s.homes[b.Body]; enrolled && home.Height > last.Height {
+			last.Summary = home.Summary
+		}
 		best, heard := s.bodies[b.Body]
 		if (last.Body != "" || heard) && !last.has(host.Key, b.Admission) && !best.has(host.Key, b.Admission) {
 			s.disbelieved[host.Key] = append(s.disbelieved[host.Key], b.Body)
@@ -254,6 +287,9 @@ func (b Body) has(key ident.Key, proof admission.Chain) bool {
 
 // merge puts the answers into an inventory that other commands may have changed meanwhile.
 func (s *survey) merge(known *inventory) {
+	if s.homes != nil {
+		known.Names = s.names
+	}
 	for id, last := range s.before.Bodies {
 		// A removed host that has not heard so must not take the Body back to its day.
 		if now, heard := s.bodies[id]; !heard || now.Height < last.Height && !now.Majority {
@@ -304,7 +340,8 @@ func (s *survey) fillConsents(b, last Body) {
 
 func (s *survey) pick(selection Selection) (picked []Body) {
 	for _, b := range s.bodies {
-		b.Versions = map[string]string{}
+		b = b.named(s.names[b.Body])
+		b.Versions, b.Visit = map[string]string{}, b.needsVisit()
 		for _, member := range b.Members {
 			if version, answered := s.versions[member.Key]; answered {
 				b.Versions[member.Name] = version

@@ -75,7 +75,7 @@ func (l *Leader) blindRemote(f *holders.Facts) bool {
 	v := f.View
 	key, _ := v.RemoteHolder()
 	remote, p := v.MemberByKey(key), l.peers.ByKey(key)
-	if !l.blinds() || remote == nil || remote.Blind || p == nil || !p.Present() || len(v.Backups.Schedule.Recipients) == 0 {
+	if !l.blinds() || remote == nil || remote.Blind || p == nil || !p.Present() || len(v.BackupKeys()) == 0 {
 		return false
 	}
 	lags := func(replicaID uint64) bool {

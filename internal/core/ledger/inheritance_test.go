@@ -20,6 +20,7 @@ func TestEachInheritedSettingIsWithheldOrHarmless(t *testing.T) {
 		"LaxRollCall":   "it concerns only the new Body's holders",
 		"TrustReboots":  "it concerns only the new Body's holders",
 		"Holders":       "it concerns only the new Body's holders",
+		"BackupKey":     "it opens only the new Body's sealed copy",
 		"MQTTAnonymous": "a port stays with the Body that it was opened for",
 		"Relays":        "a relay tells hosts apart by their Body's identity",
 		"RelaySecret":   "a relay tells hosts apart by their Body's identity",

@@ -45,9 +45,9 @@ type Audience struct {
 	Recipients []string
 }
 
-// AudienceOf returns the members at home that have given a Reader, and the recipients of backups.
+// AudienceOf returns the members at home that have given a Reader, and the backup keys.
 func AudienceOf(v *view.View) Audience {
-	audience := Audience{Recipients: v.Backups.Schedule.Recipients}
+	audience := Audience{Recipients: v.BackupKeys()}
 	for i := range v.Members {
 		if m := &v.Members[i]; m.SealKey != nil && !m.Remote {
 			audience.Members = append(audience.Members, m.SealKey)

@@ -116,3 +116,12 @@ func (v *View) BackupTrouble(now time.Time) string {
 	}
 	return text
 }
+
+// BackupKeys lists the public keys that open a blind holder's copy.
+func (v *View) BackupKeys() []string {
+	keys := v.Backups.Schedule.Recipients
+	if own := v.Settings.BackupKey; own != "" && !slices.Contains(keys, own) {
+		return append(slices.Clip(keys), own)
+	}
+	return keys
+}

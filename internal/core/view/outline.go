@@ -27,7 +27,7 @@ func (v *View) Outline() *View {
 	for _, m := range v.Members {
 		shown := Member{
 			ID: m.ID, Name: alias(m.ID), Key: m.Key, Addrs: m.Addrs, ReplicaID: m.ReplicaID, ReplicaBoot: m.ReplicaBoot,
-			Remote: m.Remote, Blind: m.Blind, Sleeper: m.Sleeper, Retiring: m.Retiring, Declines: m.Declines,
+			Remote: m.Remote, Blind: m.Blind, Sleeper: m.Sleeper, Dozes: m.Dozes, Retiring: m.Retiring, Declines: m.Declines,
 			Newest: m.Newest, Forgone: m.Forgone, Restarting: m.Restarting, Trying: m.Trying,
 		}
 		if v.KeepsCopy(&m) {

@@ -170,6 +170,8 @@ type Settings struct {
 	TrustReboots bool `json:"trust_reboots,omitempty"`
 	// Holders is never emptied again.
 	Holders Seats `json:"holders,omitempty" since:"6"`
+	// BackupKey is a public key of age. It opens a blind holder's copy, whatever the schedule of backups is.
+	BackupKey string `json:"backup_key,omitempty" since:"6"`
 	// MQTTAnonymous lets clients use the MQTT broker without a user.
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
 	// Address follows a live host.

@@ -109,7 +109,7 @@ func summarise(r *Request, texts *textDigests) api.Summary {
 	if view.Backups.Schedule.Every > 0 {
 		summary.BackupAge = new(view.Backups.Age(time.Now()).Seconds())
 	}
-	if described.Majority && !view.Program.IsZero() {
+	if texts != nil && described.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)
 		summary.OlderLanguage = program != nil && program.Hash == view.Program && program.Language < view.Version
 	}

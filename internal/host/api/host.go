@@ -57,6 +57,7 @@ func (s *Server) routeHost() {
 	}))
 	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l api.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
 	s.routeResources()
+	s.routeHomes()
 }
 
 // Memberships lists the Bodies that a host has joined.
@@ -114,6 +115,11 @@ func withSleeper(v view.View, key ident.Key, sleeper bool) *view.View {
 
 // Join makes h, which need not have started, a member of the Body that it is invited to.
 func Join(ctx context.Context, h *host.Host, enrolment api.Enrolment) (*api.Membership, error) {
+	return joinIf(ctx, h, enrolment, func(*view.View) error { return nil })
+}
+
+// joinIf changes nothing on h unless the view that it is welcomed with suits.
+func joinIf(ctx context.Context, h *host.Host, enrolment api.Enrolment, suits func(*view.View) error) (*api.Membership, error) {
 	invite, err := api.ParseInvite(enrolment.Code)
 	if err == nil {
 		err = h.CheckSharing(invite.Body) // before the Body lists this host
@@ -130,6 +136,9 @@ func Join(ctx context.Context, h *host.Host, enrolment api.Enrolment) (*api.Memb
 		}
 		return nil
 	})
+	if err == nil {
+		err = suits(&welcome.View)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -10,8 +11,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
@@ -54,6 +57,12 @@ func set(r *Request) (any, error) {
 			return nil, err
 		}
 	}
+	if change.BackupKey != nil {
+		var err error
+		if next.BackupKey, err = parseBackupKey(r.Body.View(), *change.BackupKey); err != nil {
+			return nil, api.Errorf(body.Rejected, "backup-key: %v", err)
+		}
+	}
 	if change.TrustReboots != nil {
 		next.TrustReboots = *change.TrustReboots
 	}
@@ -61,6 +70,17 @@ func set(r *Request) (any, error) {
 		return nil, api.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
 	return report.Settings(next), access.Save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
+}
+
+func parseBackupKey(v *view.View, text string) (string, error) {
+	if text == host.None {
+		return "", nil
+	}
+	if v.Version < view.BlindVersion {
+		return "", fmt.Errorf("it needs version %d; upgrade every member first", view.BlindVersion)
+	}
+	_, err := archive.Recipients([]string{text})
+	return text, err
 }
 
 func writeBackup(r *Request) (any, error) {

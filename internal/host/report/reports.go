@@ -27,7 +27,7 @@ func Settings(s view.Settings) api.Settings {
 	return api.Settings{
 		LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), ErrorsKeep: s.ErrorsKeep.String(),
 		StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots, MQTTAnonymous: s.MQTTAnonymous,
-		Address: s.Address.String(), Holders: string(s.Holders),
+		Address: s.Address.String(), Holders: string(s.Holders), BackupKey: s.BackupKey,
 	}
 }
 
@@ -152,8 +152,8 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "label", string(wire.MustJSON(c.Label))
 	case c.Settings != nil:
 		s := Settings(*c.Settings)
-		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v, errors-keep %s, mqtt-anonymous %v, address %s, holders %s",
-			s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots, s.ErrorsKeep, s.MQTTAnonymous, cmp.Or(s.Address, "none"), cmp.Or(s.Holders, "not chosen"))
+		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v, errors-keep %s, mqtt-anonymous %v, address %s, holders %s, backup-key %s",
+			s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots, s.ErrorsKeep, s.MQTTAnonymous, cmp.Or(s.Address, "none"), cmp.Or(s.Holders, "not chosen"), cmp.Or(s.BackupKey, "none"))
 	case c.Deploy != nil:
 		return "deploy", "program " + c.Deploy.Hash.Short()
 	case c.Lost != nil:

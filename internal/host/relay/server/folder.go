@@ -20,6 +20,29 @@ import (
 // Folder holds a relay's key, and a file for each home that it serves. A running relay follows changes to those.
 type Folder string
 
+// FolderIn returns the relay's folder within a --dir.
+func FolderIn(dir string) Folder { return Folder(filepath.Join(dir, "relay")) }
+
+func (f Folder) nameFile() string { return filepath.Join(string(f), "name") }
+
+// Announce notes how homes name the relay, for a holder that enrols them.
+func (f Folder) Announce(r relay.Relay) error {
+	if known, _ := f.Relay(); known == r { // A full disk must not keep a relay from starting again.
+		return nil
+	}
+	return write(f.nameFile(), []byte(r.String()))
+}
+
+// Relay returns what was last announced.
+func (f Folder) Relay() (relay.Relay, error) {
+	text, _ := os.ReadFile(f.nameFile())
+	relays, _ := relay.Parse(string(text))
+	if len(relays) != 1 {
+		return relay.Relay{}, errors.New("no relay has run in this folder; start `bodyline relay` with the same --dir")
+	}
+	return relays[0], nil
+}
+
 func (f Folder) homes() string { return filepath.Join(string(f), "homes") }
 
 func (f Folder) key() (tls.Certificate, ident.Key, error) {
@@ -61,6 +84,20 @@ func (f Folder) Admit(a Admission) error {
 		return fmt.Errorf("%q is no home; give the 24 characters that `bodyline set relay` shows its owner", a.Home)
 	}
 	return write(filepath.Join(f.homes(), a.Home), []byte(a.Note))
+}
+
+// AdmitOnly leaves one home admitted under a note, or none if home is empty. One that is admitted already keeps its note.
+func (f Folder) AdmitOnly(home, note string) error {
+	all, err := f.Admissions()
+	if err == nil && home != "" && (!relay.IsName(home) || !f.admits(home)) {
+		err = f.Admit(Admission{Home: home, Note: note})
+	}
+	for _, a := range all {
+		if err == nil && a.Note == note && a.Home != home {
+			err = f.Revoke(a.Home)
+		}
+	}
+	return err
 }
 
 // Revoke undoes Admit. It takes a home's present name or its first, so no home gets away by taking a new pass.

@@ -1,0 +1,40 @@
+# Enrolment
+
+**The decision.** A co-op gives each home one code. With it, one command on a host at home makes a backup key, gets the relay, and has the [blind holder](blind-holder.md) join. The operator's key is no part of that.
+
+## The problem
+
+An independent tester (a model) set up thirty homes as a co-op would. Each took eight commands, and three pieces of text had to pass between the household and the operator: the relay's name, the home's name at the relay, and an invite. Nothing made a backup key, without which nobody opens the holder's copy.
+The operator saw a home only with a key that could read it, and could not use that key for `status`.
+
+## The design
+
+The household's command does each step only if it is missing, and keeps no note of its own.
+
+| Step | If it is interrupted there |
+|---|---|
+| It checks the version and the members, and claims the code for its Body. | Only that Body can use the code, and it no longer expires. A code that is refused has changed nothing at home. |
+| It writes the key, syncs it, and records the public half. | A file with a key is taken up, and an empty one is replaced. The co-op gets no copy before this. |
+| It names the relay, and the holder admits the home there. | One code admits one name, so a repeat under another pass ends the first. |
+| It makes an invite of one minute, and the holder joins through the relay. | A Body that lists the holder already sends no invite, since a member may always ask again. |
+| The holder marks the code as spent. | A repeat then only reports. It cannot bring back a holder that was removed, or an admission that was revoked. |
+
+Whoever has a code decides which Body the holder joins. So the holder takes only a remote holder's place, never gives a home the rights of a host's first Body, and refuses a Body that it holds under another code, since `expel` would then delete a stranger's copy.
+
+## Options that lost
+
+None of these was built.
+
+| Option | Why it lost |
+|---|---|
+| The household makes the code, as with `invite` | The holder cannot reach a home before the relay admits it, and the home has no name there before it knows the relay. That is two hand-overs at least. |
+| A voucher that the relay checks by a signature | It would let the relay run on another machine, but takes a new message on each line, and a list of spent vouchers at both. One machine serves 12,000 homes, so the two share a folder. |
+| The key as a recipient of the schedule, with no place | `backup off` and the next `backup schedule` would silently take it away, and `coop backup` would put the operator's in its place. It is a setting of its own. |
+| The key in the host's folder by default | It would burn with the house. The command makes the owner name a file. |
+| `enrol --admit`, to let the operator in at once | Most would take it unread. It is a second command, which says what the key allows. |
+
+## Who needs a visit
+
+The holder knows which members are up, and which sleep, so `coop list` shows every enrolled home without any key. It tries the key on each, which saves the hand-over after `coop admit`.
+A home needs a visit if nobody answers, or its trouble comes with a member that is down and no sleeper, or with a bad or copied disk. A failed value, a doubt, or a wait that `vouch` ends can be dealt with by `--home`.
+The name from the code comes before the Body's own label, or one household could take another's commands.
