@@ -80,5 +80,5 @@ More old commands expire: all steps of a `sequence` that a late value starts, or
 
 ## What no clock can know
 
-A wait from before an outage that ends before the date is set still forgets the outage, as do the timers of a `watchdog` or `script`. No clock can tell that case from a flicker.
+An action that is carried out before the date is set cannot count an outage that [its wait spanned](bugs/expiry-forgets-outage-behind-a-map.md#a-wait-that-ends-on-the-wrong-date). No clock can tell that case from a flicker.
 An old value that reaches a wait behind a newer one sees the newer time, so its wait ends late by the difference, on any date.

@@ -26,16 +26,32 @@ That tester also showed that a wait which an old value starts on the wrong date 
 **Births.** The fields above have since given way to [one birth](../births.md), which `held`, `sequence` and `window` carry on like any other wait. Each value that a call emits can have its own, so a wait that its variable ends keeps the outage.
 A wait that counts from its value's own time now follows that time when the date is set. `TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage` and two cases of `TestAValueAgesThroughAnOutageBehindAnyWait` failed before.
 
-**What no design can mend.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
-Commit `ddd5c85c` gave every wait from before an outage a birth, and passed the marked test. But on boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later. So it was undone.
-No rule serves both cases. Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come.
+## A wait that ends on the wrong date
 
-The same goes for a timer that an old value starts in a `watchdog` or a `script`. [The promises](../../docs/promises.md#what-a-body-cannot-know) state this limit, for actions that are carried out before the date comes.
-An independent reviewer (a model) tried holding such an action until then, but the valve stays open if no date comes.
+A wait that began before the outage, and ended before the date was set, gave a value whose age started at that end. So did a timer that an old value started in a `watchdog` or a `script`.
 
-**Still open.** Once the date has come, the Body knows that an action which still waits is hours old, and carries it out all the same.
-We first took that for a limit too, since the wait's result may by then have opened a valve and started the wait that shuts it. That reviewer noted that this is a reason for a choice, and no proof: where nothing else has followed from the wait, counting the outage does no harm.
-`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` is marked to fail.
+Commit `ddd5c85c` gave every wait from before an outage a birth from before it. But such a birth has expired while no calendar has shown the outage's length. On boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later, so it was undone.
+An independent reviewer (a model) tried holding the action until the date comes, but the valve stays open if none does. We then took the whole case for a limit. That reviewer noted that it is none once the date has come, since the Body then knows that an action which still waits is hours old.
+
+**Fix.** Two facts had shared one field: which side of the outage a time is from, and whether the value existed during it. From version 6, the end of such a wait keeps the epoch that planned it, and also records the run in which it came (`Noted.Run`).
+What the calendars show of the outage then counts toward its age, and doubt does not. If a further outage follows, the value has waited through that like any other.
+
+- A later wait keeps both facts, and its timer follows the date. So does any timer that such a value or an old one starts, unless the call has emitted something.
+- A later wait counts from the wrong date if the value can also have gone elsewhere (`Graph.MayUndo`), or if its own call has emitted. It may be the wait that shuts the valve which the value has opened. The answer to an action that was carried out on the wrong date is treated alike.
+
+Three more faults of the kind showed on the way.
+
+| Fault | Now |
+|---|---|
+| The next value of a `delay`, and a wait that its variable had moved, left late by the outage, since their timers were set again on the wrong date. | Those timers follow the date. |
+| The turns of a spaced `delay` counted as fresh once the date was set. | Each is born a spacing after the last, and the spacing is kept. |
+| An `mqtt_out`'s command that was queued for an absent client on the wrong date had its deadline moved by the step. | The deadline keeps the epoch of the birth. |
+
+A second time beside the birth was weighed, with the age going by the earlier of the two. It takes 16 bytes of each origin where this takes 8, and every reader of a birth would have to know of it.
+
+**What no design can mend.** Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come. So an action that is carried out in that time cannot count the outage.
+Nor does a program say whether a later action undoes an earlier one: "water for an hour" and "log it, and unlock after an hour" have the same shape. [The promises](../../docs/promises.md#what-a-body-cannot-know) state both.
 
 **Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueAgesThroughAnOutageBehindAnyWait` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
 `TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService` and `TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet` guard the two sides of that limit.
+`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet`, `TestWhatATimerGivesOnTheWrongDateAgesThroughTheOutage` and `TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet` failed before the last fix.

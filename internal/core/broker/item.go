@@ -48,8 +48,8 @@ func (it *item) isLarge() bool { return it.size > copiedBytes }
 
 func (it *item) weight() int { return brokerlink.Weight(it.size + len(it.replay)) }
 
-// dated is added to a stored item's QoS if its arrival follows, and late if its wait does too.
-const dated, late = 4, 8
+// dated is added to a stored item's QoS if its arrival follows, late if its wait does too, and spanning if the Run of its expiry does.
+const dated, late, spanning = 4, 8, 16
 
 func (it *item) append(dst []byte) []byte {
 	if !it.isLarge() {
@@ -61,11 +61,17 @@ func (it *item) append(dst []byte) []byte {
 			flags |= late
 		}
 	}
+	if it.expires.Run != 0 {
+		flags |= spanning
+	}
 	if dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(flags), it.expires.Epoch); flags&dated != 0 {
 		dst = wire.AppendInt(wire.AppendUints(dst, it.arrived.Epoch), it.arrived.At)
 	}
 	if flags&late != 0 {
 		dst = wire.AppendInt(dst, int64(it.waited))
+	}
+	if flags&spanning != 0 {
+		dst = wire.AppendUints(dst, it.expires.Run)
 	}
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.commanded)
 	dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay), it.group)
@@ -83,6 +89,9 @@ func (s *store) readItem(data []byte) (it item, rest []byte) {
 	}
 	if it.qos&late != 0 {
 		it.qos, it.waited = it.qos&^late, time.Duration(r.Int())
+	}
+	if it.qos&spanning != 0 {
+		it.qos, it.expires.Run = it.qos&^spanning, r.Uint()
 	}
 	it.expires.At, it.retain, it.commanded = r.Int(), r.Bool(), r.Bool()
 	it.identifiers, it.replay, it.group = r.Bytes(), wire.View(r.Bytes()), wire.View(r.Bytes())

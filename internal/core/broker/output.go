@@ -125,7 +125,8 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 			message.Payload, message.Topic))
 	default:
 		if p.deadline = (view.Noted{}); p.expiry > 0 {
-			p.deadline = view.Noted{At: earliest + int64(p.expiry), Epoch: b.now().Epoch}
+			p.deadline = born // in its epoch, since an outage may yet prove to have been longer
+			p.deadline.At += int64(p.expiry)
 		}
 		p.atCeiling, b.movingBacklog = false, b.isDraining(p) || -b.until(born) >= backlogAge
 		if obstacle = b.obstacleTo(s, &message); obstacle == nil {

@@ -1,10 +1,14 @@
 package broker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // See journal/bugs/two-cold-starts-age-timers.md.
@@ -23,5 +27,32 @@ func TestOnlyAnOutputsQueuedMessageExpiresAtAnOutageOfDoubtfulLength(t *testing.
 				t.Errorf("after %+v, expired is %v where commanded is %v", plans, got, commanded)
 			}
 		}
+	}
+}
+
+// See journal/bugs/expiry-forgets-outage-behind-a-map.md.
+func TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet(t *testing.T) {
+	for _, c := range []struct {
+		// run is that of a command which has ended a wait since the outage. Only that outlasts a doubt.
+		run  uint64
+		set  time.Duration
+		want []string
+	}{{0, 3 * time.Hour, nil}, {2, 3 * time.Hour, nil}, {0, 0, []string{"door=open q1 for 600s"}}, {2, 0, []string{"door=open q1 for 600s"}}} {
+		r, lock := newRig(t), lasting("lock")
+		r.client(lock, filter{Text: "door", QoS: 1}).leave()
+		v, born := r.facts.View, view.Noted{At: r.facts.Time, Epoch: 1, Run: c.run}
+		v.Plan = view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1, Unsynced: c.run != 0}}
+		v.Clock = v.Clock.After(&v.Plan)
+		command := record.SavedOrigin{Origin: record.Origin{Birth: record.Birth{Noted: born}}, HasBirth: true}
+		value := wire.AppendBytes(wire.AppendBool(wire.AppendInt(wire.AppendBytes(wire.AppendBool(nil, false), "open"), 1), false), "door")
+		r.broker.program.Metadata().Graph, r.broker.program.Metadata().Flows = graph.Empty, slices.Grow(r.broker.program.Metadata().Flows, 1)[:1]
+		r.broker.publishValue(&session{terms: terms{Port: &port{expiry: 10 * time.Minute}}}, &record.Chunk{First: 1, Count: 1, Origins: command.AppendRun(nil, 1)}, value)
+		r.settle()
+		if c.set != 0 {
+			v.Plan = view.Plan{Epoch: 3, Retiming: &view.Retiming{By: int64(c.set), Synced: true}}
+			v.Clock, r.facts.Time = v.Clock.After(&v.Plan), r.facts.Time+int64(c.set)
+		}
+		r.elect()
+		r.client(lock).expect(c.want...)
 	}
 }

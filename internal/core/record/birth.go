@@ -42,10 +42,53 @@ func (b Birth) Held(clock *view.Clock, wait time.Duration, end int64) Lateness {
 	switch {
 	case clock.HasOutageSince(b.Epoch):
 		late.Before = view.Noted{At: b.At + min(int64(wait), age), Epoch: b.Epoch}
+		if clock.CameInThisRun(b.Noted) {
+			late.Before.Run = b.Run
+		}
 	case late.By < noticeable:
 		return Lateness{}
 	}
 	return late
+}
+
+// Settled is for a wait that may be there to undo what its value has caused. If the value has ended a wait from before
+// an outage, it has passed for as old as the clock now makes it, and so must what follows, whatever date comes later.
+func (b Birth) Settled(clock *view.Clock, epoch uint64) Birth {
+	if clock.CameInThisRun(b.Noted) {
+		b.Noted = view.Noted{At: clock.Corrected(b.At, b.Epoch), Epoch: epoch}
+	}
+	return b
+}
+
+// Starts gives the lateness of a timer that holds no value back, and is born when it is due. If the call
+// that sets it sees its value's own time before an outage, it is as if it had been set then.
+func (b Birth) Starts(clock *view.Clock, now, due int64) Lateness {
+	if !clock.HasOutageSince(b.Epoch) || due <= now {
+		return Lateness{}
+	}
+	born := clock.Corrected(b.At, b.Epoch)
+	if now-born-b.Outside >= noticeable {
+		return Lateness{}
+	}
+	return Lateness{}.Spanning(clock, view.Noted{At: due - (born - b.At), Epoch: b.Epoch})
+}
+
+// Spanning is for a wait that is about to end or move. If its end was noted before an outage, so was its value's birth.
+func (l Lateness) Spanning(clock *view.Clock, end view.Noted) Lateness {
+	if l.Before.Epoch == 0 && clock.HasOutageSince(end.Epoch) {
+		l.Before = view.Noted{At: end.At - l.By, Epoch: end.Epoch, Run: clock.Since}
+	} else if l.Before.Run != 0 {
+		l.Before.Run = clock.Since
+	}
+	return l
+}
+
+// Spaced is the lateness of the turn after this value's, which has been held up for so long. That turn's timer has no End, since a date must not shorten a spacing.
+func (l Lateness) Spaced(spacing, heldUp time.Duration) Lateness {
+	if l.Before.Epoch == 0 {
+		return Lateness{By: int64(heldUp)}
+	}
+	return Lateness{By: max(int64(heldUp), noticeable), Before: l.Longer(spacing + time.Duration(l.By)).Before}
 }
 
 // Longer is for a wait whose end has moved by so much.
@@ -70,9 +113,14 @@ func (l Lateness) End() (end view.Noted, fromBefore bool) {
 	return view.Noted{At: l.Before.At + l.By, Epoch: l.Before.Epoch}, l.Before.Epoch != 0 && 0 <= l.By && l.By < noticeable
 }
 
-// Numbers lists the fields as they are saved, up to the last that is needed.
-func (l Lateness) Numbers() (all [4]int64, needed int) {
+// LatenessNumbers are the fields of a Lateness, as they are saved.
+type LatenessNumbers [5]int64
+
+// Numbers also says how many of them are needed.
+func (l Lateness) Numbers() (all LatenessNumbers, needed int) {
 	switch {
+	case l.Before.Run != 0:
+		needed = 5
 	case l.Outside != 0:
 		needed = 4
 	case l.Before.Epoch != 0:
@@ -80,10 +128,10 @@ func (l Lateness) Numbers() (all [4]int64, needed int) {
 	case l.By != 0:
 		needed = 1
 	}
-	return [4]int64{l.By, l.Before.At, int64(l.Before.Epoch), l.Outside}, needed
+	return LatenessNumbers{l.By, l.Before.At, int64(l.Before.Epoch), l.Outside, int64(l.Before.Run)}, needed
 }
 
 // LatenessOf undoes Numbers.
-func LatenessOf(all [4]int64) Lateness {
-	return Lateness{all[0], view.Noted{At: all[1], Epoch: uint64(all[2])}, all[3]}
+func LatenessOf(all LatenessNumbers) Lateness {
+	return Lateness{all[0], view.Noted{At: all[1], Epoch: uint64(all[2]), Run: uint64(all[4])}, all[3]}
 }

@@ -20,6 +20,7 @@ const (
 	hasFormerBirth // which takes the set into a second byte
 	hasBirth       // since version 6
 	hasOutside     // likewise
+	hasRun         // likewise
 	unknownOriginFields
 )
 
@@ -78,7 +79,7 @@ func (s *SavedOrigin) fields() uint64 {
 	}
 	return when(s.Seq != 0, hasSeq|when(s.Tie != 0, hasTie)|when(s.Path != "", hasPath)) |
 		when(s.Now != s.Time, hasNow) | when(s.Carried.Epoch != 0, hasCarried) |
-		when(s.HasBirth, hasBirth|when(s.Birth.Outside != 0, hasOutside)) |
+		when(s.HasBirth, hasBirth|when(s.Birth.Outside != 0, hasOutside)|when(s.Birth.Run != 0, hasRun)) |
 		when(s.Former.Fresh != 0, hasFresh) | when(s.Former.Deferred != 0, hasDeferred) | when(s.Former.Birth.Epoch != 0, hasFormerBirth)
 }
 
@@ -114,6 +115,9 @@ func (s *SavedOrigin) append(dst []byte) []byte {
 	}
 	if fields&hasOutside != 0 {
 		dst = wire.AppendInt(dst, s.Birth.Outside)
+	}
+	if fields&hasRun != 0 {
+		dst = wire.AppendUints(dst, s.Birth.Run)
 	}
 	return dst
 }
@@ -158,6 +162,9 @@ func ReadSavedOrigin(r *wire.Reader) (s SavedOrigin) {
 	}
 	if fields&hasOutside != 0 {
 		s.Birth.Outside = r.Int()
+	}
+	if fields&hasRun != 0 {
+		s.Birth.Run = r.Uint()
 	}
 	return s
 }

@@ -34,11 +34,56 @@ func (s *scope) Lateness(wait time.Duration, end time.Time) record.Lateness {
 		return record.Lateness{}
 	}
 	r := s.unit.runner
-	late := s.origin.Birth.Held(&r.Clock, wait, unixNano(end))
+	late := s.heldBirth().Held(&r.Clock, wait, unixNano(end))
 	if r.Version < record.BirthsSince {
 		late.Outside = 0
 	}
 	return late
+}
+
+// heldBirth is the birth that a wait of this call goes by.
+func (s *scope) heldBirth() record.Birth {
+	if r := s.unit.runner; s.origin.Birth.Run != 0 && (s.hasEmitted || s.unit.mayUndo()) {
+		return s.origin.Birth.Settled(&r.Clock, r.Plan.Epoch)
+	}
+	return s.origin.Birth
+}
+
+// mayUndo is Graph.MayUndo, which few units ever need.
+func (u *unit) mayUndo() bool {
+	u.undoing.Do(func() { u.undoes = u.runner.graph.MayUndo(u.index) })
+	return u.undoes
+}
+
+// starts is the lateness of a timer as it is set. After an emission, the timer may be there to undo that.
+func (s *scope) starts(due int64) record.Lateness {
+	r := s.unit.runner
+	if !r.Clock.HasOutageSince(s.origin.Birth.Epoch) || s.unit.live || s.hasEmitted || r.Version < record.BirthsSince {
+		return record.Lateness{}
+	}
+	return s.heldBirth().Starts(&r.Clock, s.now, due)
+}
+
+// Spanning is that of Lateness, for a wait in a queue.
+func (s *scope) Spanning(late record.Lateness, end component.Stamp) record.Lateness {
+	return s.unit.spanning(late, view.Noted{At: end.Nanos, Epoch: uint64(end.Epoch)})
+}
+
+func (u *unit) spanning(late record.Lateness, end view.Noted) record.Lateness {
+	if u.closesLoop || u.runner.Version < record.BirthsSince {
+		return late
+	}
+	return late.Spanning(&u.runner.Clock, end)
+}
+
+// lateness is that of a timer which ends or moves.
+func (t *timer) lateness() record.Lateness {
+	r := t.unit.runner
+	end := view.Noted{At: t.due, Epoch: r.Plan.Epoch}
+	if t.stored && r.Clock.HasOutageSince(t.saved.epoch) && r.Clock.Corrected(t.saved.due, t.saved.epoch) == t.due {
+		end = view.Noted{At: t.saved.due, Epoch: t.saved.epoch}
+	}
+	return t.unit.spanning(t.late, end)
 }
 
 // released is the birth of a value whose wait is over. If a variable has ended that, a value that was on time is as old as the change.
@@ -93,9 +138,9 @@ func (e *errand) SetLateness(timer string, late record.Lateness) {
 // MoveTimer is SetTimer for a timer that keeps its lateness.
 func (c *call) MoveTimer(name string, at time.Time) {
 	if t := c.unit.timers[name]; t != nil {
-		was := t.setting
+		was, late := t.due, t.lateness()
 		c.SetTimer(name, at)
-		t.late = was.late.Longer(time.Duration(t.due - was.due))
+		t.late = late.Longer(time.Duration(t.due - was))
 	}
 }
 
@@ -104,7 +149,7 @@ func (e *errand) MoveTimer(name string, at time.Time) { e.setTimer(name, at, tru
 // EndTimer cancels a timer, and says that what the call emits next has ended that wait.
 func (c *call) EndTimer(name string) {
 	if t := c.unit.timers[name]; t != nil {
-		c.bear(c.released(t.late, t.due))
+		c.bear(c.released(t.lateness(), t.due))
 	}
 	c.CancelTimer(name)
 }
@@ -130,7 +175,7 @@ func appendLateness(stored []byte, late record.Lateness) []byte {
 }
 
 func readLateness(stored *wire.Reader) record.Lateness {
-	var numbers [4]int64
+	var numbers record.LatenessNumbers
 	for i := 0; i < len(numbers) && stored.More(); i++ {
 		if i == latenessEpoch {
 			numbers[i] = int64(stored.Uint())

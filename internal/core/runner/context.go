@@ -29,7 +29,7 @@ func (c *call) Hand(v component.Value) {
 
 func (c *call) push(w *window, v component.Value, size int) {
 	w.made, w.fresh = append(w.made, item{value: v, size: size}), w.fresh+1
-	c.emitted = append(c.emitted, emission{w, w.last()})
+	c.emitted, c.hasEmitted = append(c.emitted, emission{w, w.last()}), true
 }
 
 func (c *call) Load(key string) (component.Value, bool) {
@@ -101,7 +101,7 @@ func (c *call) SetTimer(name string, at time.Time) {
 		refuse("the names of the component's timers are at the limit of %d MiB", maxTimerBytes>>20)
 	}
 	if t, due := c.unit.timer(name), unixNano(at); !t.set || t.asked != due {
-		c.setTimer(t, setting{due: due, order: c.orderOf(due), set: true})
+		c.setTimer(t, setting{due: due, order: c.orderOf(due), set: true, late: c.starts(due)})
 	}
 }
 

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -142,9 +142,7 @@ func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 }
 
 func TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the actions are [0] hours old") {
-		return
-	}
+	t.Parallel()
 	if got := ageThroughHiddenOutage(t, `delay "it" {; from = front; for = "8s";}; exec "act" {; command = ["true"]; from = it;}`); !slices.Equal(got, []int{3}) {
 		t.Errorf("the actions are %v hours old", got)
 	}
@@ -209,4 +207,135 @@ func TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage(t *testing.T) {
 			t.Errorf("five hours after the value was saved, the actions behind %s are %v hours old", it, got)
 		}
 	}
+}
+
+func TestWhatATimerGivesOnTheWrongDateAgesThroughTheOutage(t *testing.T) {
+	t.Parallel()
+	const first = `delay "first" {; from = front; for = "8s";};`
+	script := func(from string) string {
+		return `script "it" {; from = ` + from + `; start = { until = now, rang = false }; next = { until = now + "3s", rang = false };
+			deadline = state.rang ? null : state.until; timeout = { until = now, rang = true }; send = state.rang ? [1] : [];}`
+	}
+	for name, it := range map[string]string{
+		"debounce":                 `debounce "it" {; from = front; for = "8s";}`,
+		"held":                     `held "it" {; from = front; when = value > 0; for = "8s";}`,
+		"window":                   `window "it" {; from = front; for = "8s";}`,
+		"steps":                    `sequence "it" {; from = front; steps = [{ wait = "8s" }, { wait = "90m", emit = value }];}`,
+		"two waits":                first + `delay "it" {; from = first; for = "90m";}`,
+		"two waits and a map":      first + `map "m" {; from = first; to = value;}; debounce "it" {; from = m; for = "90m";}`,
+		"watchdog":                 `watchdog "it" {; from = front; key = "k"; for = "8s";}`,
+		"watchdog behind a wait":   first + `watchdog "it" {; from = first; key = "k"; for = "90m";}`,
+		"watchdog of an old value": `watchdog "it" {; from = far; key = "k"; for = "90m";}`,
+		"script behind a wait":     first + script("first"),
+		"script of an old value":   script("far"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			want := []int{3}
+			if strings.Contains(it, "90m") {
+				want = []int{1}
+			}
+			if got := ageThroughHiddenOutage(t, it+actOnIt); !slices.Equal(got, want) {
+				t.Errorf("the actions are %v hours old", got)
+			}
+		})
+	}
+}
+
+func TestAWaitThatMayShutAValveCountsFromTheWrongDate(t *testing.T) {
+	t.Parallel()
+	const opens = `delay "opens" {; from = front; for = "8s";};`
+	for name, source := range map[string]string{
+		"watchdog": opens + `output "valve" { from = opens }; watchdog "it" {; from = opens; key = "k"; for = "1h";}`,
+		"sequence": `sequence "run" {; from = front; steps = [{ wait = "8s", emit = 1 }, { wait = "1h", emit = 0 }];}; filter "it" {; from = run; when = value == 0;}`,
+		"script": opens + `script "run" {; from = opens; start = { until = null }; next = { until = now + "1h" };
+			deadline = state.until; timeout = { until = null }; send = [value != null];}; filter "it" {; from = run; when = !value;}`,
+	} {
+		if got := ageThroughHiddenOutage(t, source+actOnIt); !slices.Equal(got, []int{0}) {
+			t.Errorf("behind a %s, the actions that shut it are %v hours old", name, got)
+		}
+	}
+}
+
+// boards sends each value to "in" a pause after the last, and starts again two seconds later by their calendars.
+func boards(t *testing.T, source string, pause time.Duration, values ...string) *owner {
+	o := newOwner(t, `input "in" { type = int };`+source+actOnIt)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.without()
+	for _, v := range values {
+		o.live(o.now + int64(pause))
+		o.tellLater("in", v)
+	}
+	o.restartUnsynced()
+	return o
+}
+
+func (o *owner) restartUnsynced() {
+	o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Unsynced: true})
+	o.without()
+}
+
+func (o *owner) setDate(by time.Duration) {
+	o.retime(view.Retiming{By: int64(by), Joins: true, Synced: true})
+	o.without()
+	o.live(o.now + int64(time.Second))
+}
+
+// ages checks those of the actions of "act", in hours. One in doubt has -1.
+func (o *owner) ages(want ...int) {
+	o.Helper()
+	var hours []int
+	for _, chunk := range o.saved.Read(o.saved.Graph.Outbox("act"), 1, 1<<20, nil) {
+		for count, origin := range chunk.Runs() {
+			age := -1
+			if born, sure := o.saved.View.Clock.Earliest(origin.Birth.Noted); sure {
+				age = int(time.Duration(o.now - born).Round(time.Hour).Hours())
+			}
+			hours = append(hours, slices.Repeat([]int{age}, count)...)
+		}
+	}
+	if !slices.Equal(hours, want) {
+		o.Errorf("the actions are %v hours old, and not %v", hours, want)
+	}
+}
+
+func TestTheNextValueOfADelayLeavesOnTimeOnceTheDateIsSet(t *testing.T) {
+	t.Parallel()
+	o := boards(t, `delay "it" {; from = in; for = "4h";}`, 4*time.Hour-time.Minute, "1", "2")
+	o.live(o.now + int64(2*time.Minute))
+	o.ages(0)
+	o.setDate(3 * time.Hour)
+	o.live(o.now + int64(time.Hour))
+	o.ages(4, 0)
+}
+
+func TestASpacedBacklogAgesThroughAnOutageAndKeepsItsSpacing(t *testing.T) {
+	t.Parallel()
+	o := boards(t, `delay "it" {; from = in; for = "10s"; spacing = "1m";}`, 0, "1", "2", "3")
+	o.live(o.now + int64(20*time.Second))
+	o.setDate(3 * time.Hour)
+	o.ages(3)
+	o.live(o.now + int64(2*time.Minute))
+	o.ages(3, 3, 3)
+}
+
+func TestAWaitThatItsVariableMovesOnTheWrongDateCountsTheOutage(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"delay", "debounce"} {
+		o := boards(t, `variable "linger" {; type = duration; start = "1h";};`+kind+` "it" {; from = in; for = linger;}`, 0, "1")
+		o.tellLater("linger", `"2h"`)
+		o.setDate(3 * time.Hour)
+		o.ages(1)
+	}
+}
+
+func TestOnlyAnOutageAfterTheEndOfAWaitPutsItsAgeInDoubt(t *testing.T) {
+	t.Parallel()
+	o := boards(t, `delay "first" {; from = in; for = "1m";}; debounce "it" {; from = first; for = "1m";}`, 0, "1")
+	o.live(o.now + int64(90*time.Second))
+	o.restartUnsynced()
+	o.live(o.now + int64(time.Minute))
+	o.ages(0)
+	o.restartUnsynced()
+	o.ages(-1)
 }

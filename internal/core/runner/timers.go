@@ -142,14 +142,14 @@ type ring struct {
 func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
-	ended := origin.Noted(u.runner.Plan.Epoch)
+	ended, late := origin.Noted(u.runner.Plan.Epoch), t.lateness()
 	origin = u.placeAhead(t.carry(origin), last, next)
 	origin.Lower(*next)
 	origin.Now = now
 	if u.live && !u.instance.Paced { // It speaks of the present.
-		ended = view.Noted{At: now, Epoch: u.runner.Plan.Epoch}
+		ended, late = view.Noted{At: now, Epoch: u.runner.Plan.Epoch}, t.late
 	}
-	origin.Birth = t.late.Birth(ended)
+	origin.Birth = late.Birth(ended)
 	return ring{t.name, t.due, t.earliest(), origin}
 }
 

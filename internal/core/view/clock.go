@@ -179,4 +179,6 @@ func moved(at, by int64) int64 {
 type Noted struct {
 	At    int64  `json:"at"`
 	Epoch uint64 `json:"epoch"`
+	// Run is set if the time lay ahead at an outage, as the end of a wait. It is the Clock's Since as of that end.
+	Run uint64 `json:"-"`
 }

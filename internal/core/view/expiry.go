@@ -8,7 +8,9 @@ func (o Outage) Allowance() int64 { return max(o.moves(), 0) }
 
 // Earliest is Corrected without the allowance of the next outage. It is not sure if the calendars have yet to show how long an outage since was.
 func (c *Clock) Earliest(n Noted) (at int64, sure bool) {
-	at = c.Corrected(n.At, n.Epoch)
+	if at = c.Corrected(n.At, n.Epoch); c.CameInThisRun(n) {
+		return at, true
+	}
 	for _, outage := range c.Outages {
 		if n.Epoch < outage.Before {
 			return at - outage.Allowance(), !c.untimedSince(n.Epoch)
@@ -27,6 +29,10 @@ func (c *Clock) Likeliest(n Noted) int64 {
 	}
 	return at
 }
+
+// CameInThisRun reports whether a time from before an outage is the end of a wait, which came only after the last one.
+// What the calendars show of the outage then counts toward its age, but doubt does not, or a flicker would keep a valve open.
+func (c *Clock) CameInThisRun(n Noted) bool { return n.Run != 0 && n.Run == c.Since }
 
 // HasOutageSince reports whether the Body has been down since an epoch in which it ran.
 func (c *Clock) HasOutageSince(epoch uint64) bool { return 0 < epoch && epoch < c.Since }

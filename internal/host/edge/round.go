@@ -185,7 +185,7 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: time.Unix(0, handed), Now: r.now(), Lease: r.leaseFor(t),
 	}
-	if r.bodyClock.HasOutageSince(t.born.Epoch) {
+	if r.bodyClock.HasOutageSince(t.born.Epoch) && !r.bodyClock.CameInThisRun(t.born) { // Otherwise the answer is Settled.
 		action.BeforeOutage = component.Stamp{Nanos: t.born.At, Epoch: int64(t.born.Epoch)}
 	}
 	if err := r.expired(t); err != nil {

@@ -199,7 +199,7 @@ func (j *Judge) compareState(c int) {
 
 func (j *Judge) savedDue(stored *wire.Reader) int64 {
 	due, epoch := stored.Int(), stored.Uint()
-	var numbers [4]int64
+	var numbers record.LatenessNumbers
 	for i := 0; stored.More(); i++ {
 		if i == 2 {
 			numbers[i] = int64(stored.Uint())

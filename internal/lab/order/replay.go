@@ -202,11 +202,11 @@ func (j *Judge) ring(told runner.Testimony) {
 	made.due = view.Noted{At: t.Due, Epoch: j.runners}
 	// After two outages, calls from between them can have moved past a timer from before both.
 	made.overtaken = made.Time > t.Due && made.Carried.Epoch != 0
-	ended := made.Noted(j.runners)
+	ended, late := made.Noted(j.runners), t.Late.Spanning(j.clock, t.Noted)
 	if p.live && !j.replay.Instance(c).Paced {
-		ended = view.Noted{At: made.Now, Epoch: j.runners}
+		ended, late = view.Noted{At: made.Now, Epoch: j.runners}, t.Late
 	}
-	made.Birth = t.Late.Birth(ended)
+	made.Birth = late.Birth(ended)
 	saved := record.Origin{Time: t.Noted.At}.Corrected(j.clock, t.Noted.Epoch)
 	if made.Carried.Epoch == 0 && saved.Time == made.Time {
 		made.Carried = saved.Carried // A further outage moves it as it does the values around it.
@@ -265,7 +265,7 @@ func (j *Judge) begin(told runner.Testimony) {
 // make has the machine make a call, and passes on what that emits.
 func (j *Judge) make(made *call, what trial.Call) {
 	c, p := made.component, j.parts[made.component]
-	what.Component, what.Birth = c, made.Birth
+	what.Component, what.Birth, what.MayUndo = c, made.Birth, j.graph.MayUndo
 	j.traceCall(made, what)
 	if n := len(p.calls); n == 0 || new(p.calls[n-1].at(j.clock)).Compare(&made.Origin) != 0 {
 		p.branches = 0

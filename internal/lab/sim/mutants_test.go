@@ -90,7 +90,7 @@ var mutants = []struct {
 	{"no join waits for a stuck source", OrderStory, []edit{{"stall/funnels.go", "return funnel == shape.PlainFunnel", "return false"}}},
 	{"a late timer always sees the present", OrderStory, []edit{{"runner/order.go", "!r.hasValueAfter(t.order, last) && !u.unseen", "!u.unseen"}}},
 	{"the leader tells of no return", OrderStory, []edit{{"leader/start.go", "return briefing.ReturnAt(at, l.speculative).Append(nil)", "return nil"}}},
-	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = t.late.Birth(ended)", "origin.Birth = record.Birth{Noted: ended}"}}},
+	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = late.Birth(ended)", "origin.Birth, _ = record.Birth{Noted: ended}, late"}}},
 	{"a step of the time leaves timers behind", OrderStory, []edit{{"runner/timers.go", "return clock.Corrected(saved, epoch)", "return saved"}}},
 	{"a timer pushes stuck values behind it", OrderStory, []edit{{"runner/ahead.go", "if u.fine && u.resume != nil {", "if false {"}}},
 	{"the broker waits for nothing", OrderStory, []edit{{"broker/meeting.go", "return u.at, true", "break"}}},

@@ -15,6 +15,7 @@ import (
 type births interface {
 	Born() time.Time
 	Lateness(wait time.Duration, end time.Time) record.Lateness
+	Spanning(late record.Lateness, end component.Stamp) record.Lateness
 	Release(late record.Lateness, end time.Time)
 	SetLateness(timer string, late record.Lateness)
 	MoveTimer(timer string, to time.Time)
@@ -30,6 +31,8 @@ func (punctual) Release(record.Lateness, time.Time)                {}
 func (punctual) SetLateness(string, record.Lateness)               {}
 func (p punctual) MoveTimer(timer string, to time.Time)            { p.SetTimer(timer, to) }
 func (p punctual) EndTimer(timer string)                           { p.CancelTimer(timer) }
+
+func (punctual) Spanning(late record.Lateness, _ component.Stamp) record.Lateness { return late }
 
 func birthsOf(ctx component.Context) births {
 	if b, ok := wrapped.As[births](ctx); ok {

@@ -147,7 +147,8 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	if born := b.Born(); born.After(due) {
 		turn = born
 	}
-	b.Release(late.Longer(turn.Sub(due)), turn)
+	late = late.Longer(turn.Sub(due))
+	b.Release(late, turn)
 	if v, found := q.pop(); found {
 		ctx.Emit(0, v)
 	}
@@ -158,7 +159,7 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 		}
 		ctx.SetTimer("", later(now, d.spacing))
 		heldUp := now.Sub(turn).Truncate(time.Second) // or each timer's own milliseconds would add up
-		b.SetLateness("", record.Lateness{By: int64(heldUp)})
+		b.SetLateness("", late.Spaced(d.spacing, heldUp))
 	} else if q.length() > 0 {
 		due, late = oldestDue(&q, by)
 		d.awaitOldest(ctx, &q, due, late)

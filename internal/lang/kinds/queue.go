@@ -161,7 +161,7 @@ func (q *queue) push(at time.Time, v component.Value) { q.pushLate(at, record.La
 // pushLate keeps any lateness as further numbers, so it is not for a queue that packs.
 func (q *queue) pushLate(at time.Time, late record.Lateness, v component.Value) {
 	stamp := q.ctx.Stamp(at)
-	numbers := append(make([]component.Value, 0, 6), component.Int(stamp.Nanos), component.Int(stamp.Epoch))
+	numbers := append(make([]component.Value, 0, 2+len(record.LatenessNumbers{})), component.Int(stamp.Nanos), component.Int(stamp.Epoch))
 	all, needed := late.Numbers()
 	for _, n := range all[:needed] {
 		numbers = append(numbers, component.Int(n))
@@ -176,7 +176,7 @@ func (q *queue) oldestLate() (time.Time, record.Lateness) {
 	if stamps == nil {
 		return q.oldest(), record.Lateness{}
 	}
-	var all [4]int64
+	var all record.LatenessNumbers
 	for i := range min(len(stamps)-2, len(all)) {
 		all[i] = stamps[2+i].Int()
 	}
@@ -184,7 +184,7 @@ func (q *queue) oldestLate() (time.Time, record.Lateness) {
 	if end, fromBefore := late.End(); fromBefore {
 		stamp = component.Stamp{Nanos: end.At, Epoch: int64(end.Epoch)}
 	}
-	return q.ctx.When(stamp), late
+	return q.ctx.When(stamp), birthsOf(q.ctx).Spanning(late, stamp)
 }
 
 // peek returns the oldest item, unless that is missing.

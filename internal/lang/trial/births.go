@@ -37,6 +37,8 @@ func (c *call) Lateness(wait time.Duration, end time.Time) record.Lateness {
 	return c.origin.Birth.Held(steadyClock, wait, nanos(end))
 }
 
+func (c *call) Spanning(late record.Lateness, _ component.Stamp) record.Lateness { return late }
+
 func (c *call) Release(late record.Lateness, end time.Time) {
 	c.birth = c.origin.Birth
 	if late != (record.Lateness{}) || c.ringing {

@@ -137,6 +137,8 @@ type Call struct {
 	Birth            record.Birth
 	// Margin is what its host adds to a time of an earlier epoch, before it takes that to have come.
 	Margin time.Duration
+	// MayUndo is the Graph's.
+	MayUndo func(c int) bool
 }
 
 // Emission is a value on a Port, or in the outbox if that is negative.
@@ -148,7 +150,7 @@ type Emission struct {
 
 // Make makes a call, and returns what it emits. A Replay cannot go on after one that fails.
 func (r *Replay) Make(made Call) ([]Emission, error) {
-	c := &replayed{replay: r, margin: made.Margin, call: &call{
+	c := &replayed{replay: r, margin: made.Margin, mayUndo: made.MayUndo, call: &call{
 		machine: r.machine, component: made.Component, ringing: made.Timer != nil,
 		now: time.Unix(0, made.Now), origin: record.Origin{Birth: made.Birth}, birth: made.Birth,
 	}}
@@ -185,6 +187,7 @@ type replayed struct {
 	emissions []Emission
 	report    string
 	margin    time.Duration
+	mayUndo   func(c int) bool
 }
 
 func (c *replayed) Emit(port int, v component.Value) {
@@ -219,7 +222,28 @@ func (c *replayed) Lateness(wait time.Duration, end time.Time) record.Lateness {
 	if c.closesLoop(c.component) {
 		return record.Lateness{}
 	}
-	return c.origin.Birth.Held(c.replay.clock, wait, nanos(end))
+	return c.heldBirth().Held(c.replay.clock, wait, nanos(end))
+}
+
+func (c *replayed) heldBirth() record.Birth {
+	if c.origin.Birth.Run != 0 && (len(c.emissions) > 0 || c.mayUndo(c.component)) {
+		return c.origin.Birth.Settled(c.replay.clock, c.replay.epoch)
+	}
+	return c.origin.Birth
+}
+
+func (c *replayed) Spanning(late record.Lateness, end component.Stamp) record.Lateness {
+	if c.closesLoop(c.component) {
+		return late
+	}
+	return late.Spanning(c.replay.clock, view.Noted{At: end.Nanos, Epoch: uint64(end.Epoch)})
+}
+
+// lateOf is the lateness of a timer that ends or moves.
+func (c *replayed) lateOf(name string) record.Lateness {
+	named := slot{c.component, name}
+	noted := c.replay.noted[named]
+	return c.Spanning(c.timers[named].late, component.Stamp{Nanos: noted.At, Epoch: int64(noted.Epoch)})
 }
 
 func (c *replayed) Release(late record.Lateness, end time.Time) {
@@ -234,7 +258,11 @@ func (c *replayed) SetTimer(name string, at time.Time) {
 	if _, set := c.timers[named]; set && c.replay.noted[named].At == nanos(at) {
 		return
 	}
-	c.timers[named], c.replay.noted[named] = timer{due: at}, c.note(at)
+	var late record.Lateness
+	if !c.replay.IsLive(c.component) && len(c.emissions) == 0 {
+		late = c.heldBirth().Starts(c.replay.clock, nanos(c.now), nanos(at))
+	}
+	c.timers[named], c.replay.noted[named] = timer{due: at, late: late}, c.note(at)
 }
 
 // SetLateness saves the timer anew, if that changes it.
@@ -247,13 +275,12 @@ func (c *replayed) SetLateness(name string, late record.Lateness) {
 }
 
 func (c *replayed) MoveTimer(name string, to time.Time) {
-	was := c.timers[slot{c.component, name}]
+	was, late := c.timers[slot{c.component, name}].due, c.lateOf(name)
 	c.SetTimer(name, to)
-	c.SetLateness(name, was.late.Longer(to.Sub(was.due)))
+	c.SetLateness(name, late.Longer(to.Sub(was)))
 }
 
 func (c *replayed) EndTimer(name string) {
-	t := c.timers[slot{c.component, name}]
-	c.Release(t.late, t.due)
+	c.Release(c.lateOf(name), c.timers[slot{c.component, name}].due)
 	c.CancelTimer(name)
 }
