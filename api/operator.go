@@ -1,12 +1,16 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
 
 // Family allows only the tiles of the family's page: to see them, and to use their controls.
 const Family Role = "family"
 
 // PersonPrefix begins the name of a token that was made by a link for someone.
-const PersonPrefix = "page:"
+const PersonPrefix = view.PersonPrefix
 
 // LinkRequest asks for a link to the page, for a browser that may do what Role allows.
 type LinkRequest struct {

@@ -55,6 +55,8 @@ type TraceStep struct {
 	Held      json.RawMessage `json:"held,omitempty"`
 	Variables json.RawMessage `json:"variables,omitempty"`
 	Cut       []string        `json:"cut,omitempty"`
+	// By names the token or member that sent a value from outside, if that is kept.
+	By string `json:"by,omitempty"`
 	// Until ends a wait that it began.
 	Until time.Time `json:"until,omitzero"`
 	Error string    `json:"error,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
 )
@@ -87,6 +88,12 @@ func (b *Tab) Scheme(name string) {
 }
 
 func (b *Tab) Open(url string) { b.Do(chromedp.Navigate("about:blank"), chromedp.Navigate(url)) }
+
+// Front makes the tab the visible one.
+func (b *Tab) Front() {
+	_, err := chromedp.Call(b.Ctx, page.BringToFront, struct{}{})
+	Must(b.T, err)
+}
 
 func (b *Tab) Eval(expression string) string {
 	b.T.Helper()

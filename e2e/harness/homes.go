@@ -95,6 +95,8 @@ func FragileHome(t *testing.T, url string) (server, pi, board *Device) {
 	board.HeldBy("server", "pi", "board")
 	Expect(t, 0, "", url, "secret", "set", "ntfy-url", "--on", "pi", "--dir", board.Dir)
 	server.Deploy(smokeAlarm)
+	board.AwaitStops("server: panel pi: alarm") // Nothing uses the broker yet.
+	server.Deploy(smokeAlarm + "mqtt_in \"door\" {\ntopic = \"door\"\ntype = bool\n}")
 	board.AwaitStops("server: MQTT panel pi: alarm")
 	return server, pi, board
 }

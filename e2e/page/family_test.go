@@ -117,8 +117,7 @@ func TestTheFamilysPageCarriesOnThroughLostHosts(t *testing.T) {
 		other.PastWarning()
 		other.Sees("#allowed", "ready")
 	}
-	_, err := chromedp.Call(b.Ctx, page.BringToFront, struct{}{})
-	Must(t, err)
+	b.Front()
 	b.Open(b.Eval("origin"))
 	b.Sees("#spares", "can use 3 hosts")
 

@@ -22,6 +22,7 @@ func TestThePageSaysWhatStopsWithEachHost(t *testing.T) {
 	b.Open(Link(t, board.Dir))
 	b.Sees("#verdict", "But some work would stop with server or pi")
 	b.Sees("#stops", `this host has no secret named "ntfy-url"`)
+	b.Sees("#stops", "Give a second host what that needs")
 	b.Sees("#address", ".local")
 	b.Look("stops")
 }

@@ -109,7 +109,7 @@ func TestTracesOutlastLostHostsAndADeploy(t *testing.T) {
 		}
 	}
 	text := Succeed(t, "why", "level", "--before", off.Time.Add(time.Millisecond).Format(time.RFC3339Nano), "--dir", dir)
-	for _, want := range []string{"0, because light ended its wait after motion received 12", "passed 12, while its by was true", "began to wait for 200ms", "strong took 3 and stopped it"} {
+	for _, want := range []string{"0, because light ended its wait after motion received 12", "passed 12, while it was open", "began to wait for 200ms", "strong took 3 and stopped it"} {
 		if !strings.Contains(text, want) || strings.Contains(text, "received 13") {
 			t.Fatalf("why lacks %q, or has a later value:\n%s", want, text)
 		}
@@ -132,10 +132,10 @@ tile "note" { why = true }
 	b.Await("document.querySelectorAll('.ask').length == 2")
 	b.Photograph("why-tiles")
 	b.Touch(InTile("lamp", ".ask"))
-	b.InSight(".why summary", "false, because light ended its wait after motion received 12")
+	b.InSight(".why summary", "Off, because light ended its wait after motion received 12")
 	b.Photograph("why-list")
 	b.Touch(".why summary")
-	b.Sees(".why details[open]", "dark took 5 and gave true")
+	b.Sees(".why details[open]", "dark took 5 and gave On")
 	b.Await("(e => e.scrollWidth <= e.clientWidth)(document.querySelector('.why'))")
 	b.Photograph("why-lamp")
 	b.Touch(".why .arrived summary")
@@ -147,7 +147,7 @@ tile "note" { why = true }
 	b.Touch(".why .heading button")
 	b.Touch(InTile("note", ".ask"))
 	b.Sees(".why summary", `"<u>éé`)
-	b.Sees(".why summary", "é…, because note was deployed")
+	b.Sees(".why summary", "é…, because Note was deployed")
 	ComesToStand(t, dir, "lamp", "false")
 
 	b.Open(HomeLink(t, dir, "--role", "watch"))

@@ -49,6 +49,9 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *record.Rejection {
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
 	b.appendChecked(in.inbox, send.Count-known, values, last)
+	if sender.By != "" {
+		b.shelf.Sign(in.inbox, send.Count-known, sender.By)
+	}
 	if sender.digest(send.TypeTag, values); sender.Digest != nil && sender.Digest.UnsignedFrom == 0 && b.View.HasFormat3Rules() {
 		sender.Digest.UnsignedFrom = sender.Cursor + 1
 	}

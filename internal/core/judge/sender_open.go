@@ -64,7 +64,7 @@ func (b *Metadata) openSender(open *record.OpenSender) (record.Result, *record.R
 	if open.Name != "" && sender.Cursor == 0 {
 		sender.Digest = &record.Digest{TypeTag: graph.TypeTag(b.Graph.Components[c].Inbox)}
 	}
-	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
+	sender.ID, sender.Nonce, sender.By = b.secretID(open.Nonce), open.Nonce, open.By
 	b.Senders[sender.ID] = sender
 	b.use(sender)
 	return record.Result{Sender: b.told(sender)}, nil

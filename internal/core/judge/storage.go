@@ -17,6 +17,8 @@ type Storage interface {
 	Write(account uint64, part *record.Part)
 	// Trace stores what a step has noted of its calls.
 	Trace(step *record.Step)
+	// Sign notes, for traces, who has sent the last count values of an inbox.
+	Sign(inbox, count int, by string)
 	// SenderValue and PutSenderValue keep the keys of sender_shelf.go. An empty value is none.
 	SenderValue(key []byte) []byte
 	PutSenderValue(key, value []byte)

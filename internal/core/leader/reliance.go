@@ -11,7 +11,7 @@ func (l *Leader) reliance() *query.Reliance {
 	input := planner.Input{Components: l.speculative.Graph.Components, Previous: l.previous(links)}
 	for _, link := range links {
 		member := l.speculative.View.Member(link.host.Member)
-		if input.Candidates = append(input.Candidates, link.abilities(member)); link.hello.Condition.MQTT {
+		if input.Candidates = append(input.Candidates, link.abilities(member)); link.hello.Condition.MQTT && l.broker != nil && l.broker.InUse() {
 			r.MQTT = append(r.MQTT, member.Name)
 		}
 	}

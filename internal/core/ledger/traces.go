@@ -35,7 +35,15 @@ func (l *Ledger) survives(work func()) bool {
 	return err == nil
 }
 
+func (l savedShelf) Sign(inbox, count int, by string) {
+	if flow := &l.Flows[inbox]; !l.Remote() {
+		l.survives(func() { trace.Sign(traceStore(l), flow.ID, flow.Head+1-uint64(count), flow.Head, by) })
+	}
+}
+
 func (unsavedShelf) Trace(*record.Step) {}
+
+func (unsavedShelf) Sign(int, int, string) {}
 
 // Traces answers a search for the chains behind recent values.
 func (l *Ledger) Traces(search trace.Search) *trace.Found {

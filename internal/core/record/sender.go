@@ -15,7 +15,12 @@ type OpenSender struct {
 	Nonce uint64 `json:"nonce"`
 	// Shelved has the sender looked for among the stored keys too, and no other evicted. The leader always sets it.
 	Shelved bool `json:"shelved,omitempty"`
+	// By names the caller, for traces. The leader sets it, whatever the client has said.
+	By string `json:"by,omitempty" since:"6"`
 }
+
+// SignedSince is the first version in which traces say who sent a value.
+const SignedSince = 6
 
 // Sender is the log's record of one sender. Its values are numbered from 1.
 type Sender struct {
@@ -32,6 +37,8 @@ type Sender struct {
 	Digest *Digest `json:"digest,omitempty"`
 	// Used orders senders for eviction.
 	Used uint64 `json:"used,omitempty"`
+	// By is that of its last OpenSender.
+	By string `json:"by,omitempty" since:"6"`
 	// Source marks the sender of a source's tenure.
 	Source bool `json:"source,omitempty"`
 	// Outcome is what the call that this sender carried has been told. It is never modified.

@@ -33,6 +33,9 @@ type Tile struct {
 	Set string `json:"set,omitempty"`
 	// Why is set if the family may see what led to its values.
 	Why bool `json:"why,omitempty"`
+	// SeenBy and SetBy, unless nil, name the only ones in the family who get the tile, and who may use its control.
+	SeenBy *[]string `json:"seen_by,omitempty" since:"6"`
+	SetBy  *[]string `json:"set_by,omitempty" since:"6"`
 
 	Unit   string `json:"unit,omitempty"`
 	Digits *int64 `json:"digits,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -166,6 +167,10 @@ func (k *keeper) extend() Chain {
 		cause, hop.Port = k.chainAt(place{k.Graph.Nodes[link.Component].Out + link.Port, n.Seq}), k.Graph.Components[link.Component].Ports[link.Port].Name
 	} else if n.Facts.Has(Resumed) {
 		cause = k.resume()
+	} else if inbox := k.Graph.Nodes[n.Component].Inbox; n.Facts.Has(Numbered) && inbox != graph.None {
+		if hop.By = signerOf(k.store, k.Flows[inbox].ID, n.Seq); len(hop.By) > 0 {
+			hop.Facts |= Signed
+		}
 	}
 	if len(cause) == 0 && n.Facts.Has(Linked|Resumed) {
 		hop.Facts |= Orphan
@@ -224,7 +229,7 @@ func (k *keeper) pass(run Run, chain Chain) {
 func (k *keeper) list(which int, e entry) []byte {
 	n, t, sort := &k.note, k.counts(), changes
 	k.scratch = append(append(append(k.scratch[:0], n.Took...), n.With...), n.Held...)
-	sum := 1 + uint64(crc32.Update(uint32(n.Facts&^Gap), crc32.IEEETable, k.scratch))
+	sum := 1 + uint64(crc32.Update(uint32(n.Facts&^(Gap|Numbered)), crc32.IEEETable, k.scratch))
 	if sum == t.sums[which] && !n.Facts.Has(TookIsCut|HeldIsCut) {
 		sort = repeats
 	}

@@ -37,6 +37,9 @@ const (
 	Gap
 	// detailed is set in an encoding that has the rarer fields.
 	detailed
+	// Numbered marks a note of a value that Entered, which has its Seq. Signed marks a hop that has By.
+	Numbered
+	Signed
 )
 
 // Has reports whether any of some facts holds.
@@ -50,6 +53,8 @@ type Deed struct {
 	// Took is its value, With the variables that it saw, and Held the value of a variable or of a gate's by, all as JSON.
 	// What it emitted is the Took of the next hop. Failure is why it failed.
 	Took, With, Held, Failure []byte
+	// By names the token or member that sent the value.
+	By []byte
 }
 
 // append encodes how the deed differs from the one before.
@@ -66,6 +71,9 @@ func (d Deed) append(dst []byte, before *Deed) []byte {
 	if d.Facts.Has(detailed) {
 		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(wire.AppendInt(dst, d.Due), d.With), d.Held), d.Failure)
 	}
+	if d.Facts.Has(Signed) {
+		dst = wire.AppendBytes(dst, d.By)
+	}
 	return dst
 }
 
@@ -76,6 +84,9 @@ func readDeed(r *wire.Reader, before *Deed) Deed {
 	}
 	if d.Facts.Has(detailed) {
 		d.Due, d.With, d.Held, d.Failure = r.Int(), r.Bytes(), r.Bytes(), r.Bytes()
+	}
+	if d.Facts.Has(Signed) {
+		d.By = r.Bytes()
 	}
 	d.Facts &^= Same | detailed
 	return d
@@ -105,6 +116,8 @@ type Run struct {
 func (n *Note) Append(dst []byte, before *Deed) []byte {
 	if dst = n.append(wire.AppendUint(dst, uint64(n.Component)), before); n.Facts.Has(Linked) {
 		dst = wire.AppendUints(dst, uint64(n.Link), n.Seq)
+	} else if n.Facts.Has(Numbered) {
+		dst = wire.AppendUint(dst, n.Seq)
 	}
 	if n.Facts.Has(Resumed) {
 		dst = wire.AppendUint(dst, n.Resumes)
@@ -123,6 +136,8 @@ func (n *Note) readNext(r *wire.Reader) {
 	*n = Note{Component: r.Small(), Deed: readDeed(r, &before), Emitted: n.Emitted[:0], Begins: n.Begins[:0], Ends: n.Ends[:0]}
 	if n.Facts.Has(Linked) {
 		n.Link, n.Seq = r.Small(), r.Uint()
+	} else if n.Facts.Has(Numbered) {
+		n.Seq = r.Uint()
 	}
 	if n.Facts.Has(Resumed) {
 		n.Resumes = r.Uint()

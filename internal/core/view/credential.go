@@ -58,14 +58,21 @@ func (v *View) RoleOf(c Credential) (string, *Scope) {
 	if v.Owner(c.Key) != nil {
 		return OwnerRole, nil
 	}
+	if token := v.tokenOf(c); token != nil {
+		return token.Role, token.Scope
+	}
+	return "", nil
+}
+
+func (v *View) tokenOf(c Credential) *Token {
 	for i := range v.Tokens {
 		token, shown := &v.Tokens[i], c.Token
 		if token.IsKey {
 			shown = c.Key
 		}
 		if !shown.IsZero() && token.Secret == shown {
-			return token.Role, token.Scope
+			return token
 		}
 	}
-	return "", nil
+	return nil
 }

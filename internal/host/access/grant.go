@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -20,6 +21,8 @@ type Grant struct {
 	// Scope is nil unless the token names its inputs and outputs. Whatever may outlast a deploy asks ScopeIn.
 	Scope *view.Scope
 	Credential
+	// Visitor is whom a link was for, if no token could be saved for it.
+	Visitor string
 	// hook is set for a webhook.
 	hook bool
 }
@@ -106,6 +109,14 @@ func (g Grant) Denial() error {
 		return errElsewhere
 	}
 	return ErrDenied
+}
+
+// Person is the name that a sign-in was made for, or "".
+func (g Grant) Person() string {
+	if name, is := strings.CutPrefix(g.Body.View().NameOfCaller(view.Credential{Token: g.Token}), view.PersonPrefix); is {
+		return name
+	}
+	return g.Visitor
 }
 
 // Name is what the Body calls the host that answers.

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
-	"unicode"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
@@ -15,10 +13,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/lang/tiles"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
-
-const maxPersonBytes = 40
 
 // checkLink finds now what would otherwise fail only on the phone.
 func checkLink(r *Request, role api.Role, person string) error {
@@ -27,8 +24,8 @@ func checkLink(r *Request, role api.Role, person string) error {
 		return api.Errorf(body.Rejected, `the program has no tiles, so the family would see nothing; add one for each thing that they may use, as in tile "lamp" {}, or give --role use`)
 	}
 	name := api.PersonPrefix + person
-	if len(person) > maxPersonBytes || strings.ContainsFunc(person, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) && r != '-' && r != '_' }) {
-		return api.Errorf(body.Rejected, "a name has letters, digits, - and _, and %d bytes at most", maxPersonBytes)
+	if person != "" && !tiles.IsPerson(person) {
+		return api.Errorf(body.Rejected, tiles.PersonRule)
 	} else if slices.ContainsFunc(v.Tokens, func(t view.Token) bool { return t.Name == name }) {
 		return api.Errorf(body.Rejected, "%s is signed in already; choose another name for a second device, or first run `bodyline token revoke %s`", person, name)
 	}

@@ -31,7 +31,7 @@ const (
 	visitLife = time.Hour
 	maxPasses = 256
 	// Tokens named with browserPrefix belong to browsers. Past maxBrowsers, the oldest is revoked.
-	browserPrefix = "browser:"
+	browserPrefix = view.BrowserPrefix
 	maxBrowsers   = 32
 )
 
@@ -155,7 +155,7 @@ func (s *Server) HandlePage(pattern string, role api.Role, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if visit, ok := s.passes.find(r.Context(), bearerOf(r), true); ok && !visit.isSpent(r.Context()) {
-			grant = access.Grant{Body: visit.issuer.Body, Role: visit.visitorRole()}
+			grant = access.Grant{Body: visit.issuer.Body, Role: visit.visitorRole(), Visitor: visit.person}
 			err = s.seat(r, access.Grant{Body: grant.Body, Credential: access.Credential{Token: ident.Sum([]byte(bearerOf(r))), Here: s.host.Key()}})
 		}
 		if err == nil {

@@ -7,10 +7,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 	"github.com/hearthnet/bodyline/internal/host/report"
+	"github.com/hearthnet/bodyline/internal/host/story"
 )
 
 func why(r *Request) (any, error) {
-	traces, err := tracesOf(r, r.PathValue("component"))
+	traces, err := tracesOf(r, r.PathValue("component"), story.Voice{})
 	if err != nil {
 		return nil, err
 	}
@@ -22,9 +23,9 @@ func why(r *Request) (any, error) {
 }
 
 // Traces answers with what add makes of those of a component. Its route takes the parameters before and limit.
-func Traces(r *Request, component string, add func(*Request, *api.Traces) (any, error)) (any, error) {
+func Traces(r *Request, component string, voice story.Voice, add func(*Request, *api.Traces) (any, error)) (any, error) {
 	return inTurn(func(r *Request) (any, error) {
-		traces, err := tracesOf(r, component)
+		traces, err := tracesOf(r, component, voice)
 		if err != nil {
 			return nil, err
 		}
@@ -32,7 +33,7 @@ func Traces(r *Request, component string, add func(*Request, *api.Traces) (any, 
 	})(r)
 }
 
-func tracesOf(r *Request, component string) (*api.Traces, error) {
+func tracesOf(r *Request, component string, voice story.Voice) (*api.Traces, error) {
 	var q api.TraceQuery
 	limit, err := r.number("limit")
 	switch {
@@ -48,5 +49,5 @@ func tracesOf(r *Request, component string) (*api.Traces, error) {
 			return nil, api.Errorf(body.Rejected, "before is a time such as 2026-01-05T03:10:00Z, not %.40q", text)
 		}
 	}
-	return report.Traces(r.Context(), r.Body, component, q)
+	return report.Traces(r.Context(), r.Body, component, q, voice)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Traces reports the chains behind a component's values. It needs a majority, since an old chain could pass for the last.
-func Traces(ctx context.Context, b *host.Body, name string, q api.TraceQuery) (*api.Traces, error) {
+func Traces(ctx context.Context, b *host.Body, name string, q api.TraceQuery, voice story.Voice) (*api.Traces, error) {
 	search := trace.Search{Component: name, Limit: cmp.Or(q.Limit, api.DefaultTraces)}
 	if !q.Before.IsZero() {
 		search.Before = max(1, int64(q.Before.Sub(time.Unix(0, 0)))) // Unlike UnixNano, this saturates.
@@ -27,10 +27,10 @@ func Traces(ctx context.Context, b *host.Body, name string, q api.TraceQuery) (*
 	traces := &api.Traces{Values: []api.Trace{}, Stops: []api.Trace{}, Partial: found.Partial}
 	var traced uint64
 	for _, arrival := range found.Arrived {
-		traces.Values, traced = append(traces.Values, story.OfArrival(arrival)), max(traced, arrival.First+arrival.Count-1)
+		traces.Values, traced = append(traces.Values, voice.OfArrival(arrival)), max(traced, arrival.First+arrival.Count-1)
 	}
 	for _, chain := range found.Stopped {
-		traces.Stops = append(traces.Stops, story.OfStop(chain))
+		traces.Stops = append(traces.Stops, voice.OfStop(chain))
 	}
 	if search.Before == 0 {
 		traces.Untraced = found.Newest - min(traced, found.Newest)

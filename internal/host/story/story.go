@@ -19,6 +19,29 @@ import (
 type text struct {
 	json string
 	cut  bool
+	// said, unless empty, stands for it in words.
+	said string
+}
+
+// Voice has the words for a component, and for one of its values. The zero Voice uses the program's names, and JSON.
+type Voice struct {
+	Name  func(component string) string
+	Value func(component, json string) string
+}
+
+func (v Voice) name(component string) string {
+	if v.Name == nil {
+		return component
+	}
+	return v.Name(component)
+}
+
+func (v Voice) text(component string, json []byte, cut bool) text {
+	t := text{json: string(json), cut: cut}
+	if v.Value != nil && t.json != "" && !cut {
+		t.said = v.Value(component, t.json)
+	}
+	return t
 }
 
 func (t text) known() bool { return t != text{} }
@@ -26,7 +49,7 @@ func (t text) known() bool { return t != text{} }
 func (t text) String() string {
 	switch {
 	case !t.cut:
-		return t.json
+		return cmp.Or(t.said, t.json)
 	case t.json == "":
 		return "a large value"
 	}
@@ -50,12 +73,22 @@ type step struct {
 	// by is the port by which its value went on. stopped is set if none did.
 	by      string
 	stopped bool
+	// called is its component's name in words.
+	called string
 }
 
-func stepsOf(chain trace.Chain) (steps []step) {
+func (v Voice) stepsOf(chain trace.Chain) (steps []step) {
 	for hop := range chain.Hops {
-		is := hop.Facts.Has
-		s := step{Hop: hop, took: text{string(hop.Took), is(trace.TookIsCut)}, held: text{string(hop.Held), is(trace.HeldIsCut)}, variables: text{string(hop.With), is(trace.WithIsCut)}}
+		is, giver := hop.Facts.Has, hop.Name
+		if is(trace.Linked) {
+			if giver = ""; len(steps) > 0 && !is(trace.Orphan) {
+				giver = steps[len(steps)-1].Name
+			}
+		}
+		s := step{
+			Hop: hop, called: v.name(hop.Name),
+			took: v.text(giver, hop.Took, is(trace.TookIsCut)), held: v.text(hop.Name, hop.Held, is(trace.HeldIsCut)), variables: v.text("", hop.With, is(trace.WithIsCut)),
+		}
 		if last := len(steps) - 1; last >= 0 && is(trace.Linked) && !is(trace.Orphan) {
 			before := &steps[last]
 			before.gave, before.by = s.took, hop.Port
@@ -70,11 +103,11 @@ func stepsOf(chain trace.Chain) (steps []step) {
 }
 
 // OfArrival tells what led to a value.
-func OfArrival(arrival trace.Arrival) api.Trace {
-	steps := stepsOf(arrival.Chain)
+func (v Voice) OfArrival(arrival trace.Arrival) api.Trace {
+	steps := v.stepsOf(arrival.Chain)
 	first, last := steps[0], steps[len(steps)-1]
 	value := cmp.Or(last.held, last.took)
-	told := api.Trace{Time: at(last.Time), Seq: arrival.First, Count: arrival.Count, Value: value.raw(), Steps: tell(steps)}
+	told := api.Trace{Time: at(last.Time), Seq: arrival.First, Count: arrival.Count, Value: value.raw(), Steps: v.tell(steps)}
 	cause := first.beginning()
 	if first.Facts.Has(trace.Orphan) {
 		cause += ", for a reason that is not kept"
@@ -90,19 +123,19 @@ func OfArrival(arrival trace.Arrival) api.Trace {
 }
 
 // OfStop tells how far a value came.
-func OfStop(chain trace.Chain) api.Trace {
-	steps := stepsOf(chain)
+func (v Voice) OfStop(chain trace.Chain) api.Trace {
+	steps := v.stepsOf(chain)
 	last := &steps[len(steps)-1]
 	last.stopped = true
-	return api.Trace{Time: at(last.Time), Value: last.took.raw(), Summary: last.Name + " " + last.words(), Steps: tell(steps)}
+	return api.Trace{Time: at(last.Time), Value: last.took.raw(), Summary: last.called + " " + last.words(), Steps: v.tell(steps)}
 }
 
 func at(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }
 
-func tell(steps []step) (all []api.TraceStep) {
+func (v Voice) tell(steps []step) (all []api.TraceStep) {
 	for _, s := range steps {
 		told := api.TraceStep{
-			Time: at(s.Time), Component: s.Name, Kind: s.Kind, Host: s.Host, Cause: s.cause(), CauseNotKept: s.Facts.Has(trace.Orphan), Port: s.by, Error: string(s.Failure), Says: s.words(),
+			Time: at(s.Time), Component: s.Name, Kind: s.Kind, Host: s.Host, Cause: s.cause(), CauseNotKept: s.Facts.Has(trace.Orphan), Port: s.by, Error: string(s.Failure), Says: s.words(), By: string(s.By),
 		}
 		raw := func(name string, t text) json.RawMessage {
 			if t.cut {
@@ -115,11 +148,11 @@ func tell(steps []step) (all []api.TraceStep) {
 			told.Until = at(s.Due)
 		}
 		for _, side := range s.Sides {
-			sideSteps := stepsOf(side.Chain)
+			sideSteps := v.stepsOf(side.Chain)
 			if last := len(sideSteps) - 1; last > 0 && !sideSteps[last].Facts.Has(trace.Orphan) { // That only fills the slot.
 				sideSteps = sideSteps[:last]
 			}
-			told.Sides = append(told.Sides, api.TraceSide{Name: side.Slot, Steps: tell(sideSteps)})
+			told.Sides = append(told.Sides, api.TraceSide{Name: side.Slot, Steps: v.tell(sideSteps)})
 		}
 		all = append(all, told)
 	}

@@ -3,9 +3,11 @@ package story
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/trace"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // words says what the component did, to follow its name.
@@ -23,16 +25,28 @@ func (s *step) words() string {
 // value is the one that entered or was set, as far as that is known.
 func (s *step) value() string { return cmp.Or(s.gave.String(), s.held.String(), "a value") }
 
+// sender follows a preposition with whoever sent the value, if that is kept.
+func (s *step) sender(preposition string) string {
+	switch name := string(s.By); {
+	case name == "":
+		return ""
+	case strings.HasPrefix(name, view.BrowserPrefix):
+		return preposition + "a browser (" + name + ")"
+	default:
+		return preposition + strings.TrimPrefix(name, view.PersonPrefix)
+	}
+}
+
 func (s *step) occasion() string {
 	switch is := s.Facts.Has; {
 	case is(trace.Began):
 		return "was deployed"
 	case is(trace.Entered) && s.Kind == "variable":
-		return "was set to " + s.value() + " from outside"
+		return "was set to " + s.value() + cmp.Or(s.sender(" by "), " from outside")
 	case is(trace.Entered) && is(trace.Answered):
 		return "got the answer " + s.value() + " to an earlier action"
 	case is(trace.Entered):
-		return "received " + s.value()
+		return "received " + s.value() + s.sender(" from ")
 	case is(trace.Resumed):
 		return "ended its wait"
 	case is(trace.Rang):
@@ -50,7 +64,7 @@ func (s *step) occasion() string {
 // passes reports whether the value went on as it came, by the component's decision.
 func (s *step) passes() bool {
 	_, decides := whyPassed[s.Kind]
-	return decides && s.took.known() && s.took == s.gave
+	return decides && s.took.known() && s.took.json == s.gave.json && s.took.cut == s.gave.cut
 }
 
 var (
@@ -60,6 +74,7 @@ var (
 		"during":  "",
 		"gate":    "", "route": "", "merge": "", "rate_limit": "",
 	}
+	gateWords  = map[string]string{"true": ", while it was open", "false": ", while it was shut"}
 	whyStopped = map[string]string{
 		"filter":    " and stopped it, since its condition did not hold",
 		"changed":   " and stopped it, since that was no change",
@@ -70,7 +85,7 @@ var (
 func (s *step) outcome() string {
 	is, by := s.Facts.Has, ""
 	if s.Kind == "gate" && s.held.known() {
-		by = fmt.Sprintf(", while its by was %v", s.held)
+		by = gateWords[s.held.json]
 	}
 	switch {
 	case is(trace.Failed):
@@ -108,4 +123,4 @@ func (s *step) waitLength() string {
 }
 
 // beginning says how a chain began with this step.
-func (s *step) beginning() string { return s.Name + " " + s.occasion() }
+func (s *step) beginning() string { return s.called + " " + s.occasion() }

@@ -21,9 +21,9 @@ const maxEntryBytes = 1000
 // mountFamily adds the only routes that a family token may use. They name tiles, and never components.
 func mountFamily(server *hostapi.Server, scenes *stage) {
 	homeOf := func(r *hostapi.Request) *home { return &scenes.of(r.Body).home }
-	server.HandlePage("GET /v1/page/tiles", api.Family, func(r *hostapi.Request) (any, error) { return homeOf(r).tiles().shownTo(r.Grant.Role), nil })
+	server.HandlePage("GET /v1/page/tiles", api.Family, func(r *hostapi.Request) (any, error) { return homeOf(r).tiles().shownTo(r.Grant), nil })
 	server.HandlePage("GET /v1/page/now", api.Family, func(r *hostapi.Request) (any, error) {
-		now := homeOf(r).current().shownTo(r.Grant.Role)
+		now := homeOf(r).current().shownTo(r.Grant)
 		return map[string]any{
 			"moment": now, "body": r.Body.View().Body.String(),
 			"clock": access.Clock(), "role": r.Grant.Role, "visitor": r.Grant.Credential == access.Credential{},
@@ -39,7 +39,7 @@ func mountFamily(server *hostapi.Server, scenes *stage) {
 				return nil, err
 			}
 			h := homeOf(r)
-			t := h.tiles().shownTo(r.Grant.Role).byName[r.PathValue("tile")]
+			t := h.tiles().shownTo(r.Grant).byName[r.PathValue("tile")]
 			if t == nil {
 				return nil, api.Errorf(body.Rejected, "the page has no tile named %q", r.PathValue("tile"))
 			}
@@ -72,6 +72,8 @@ func mountFamily(server *hostapi.Server, scenes *stage) {
 func (t *boardTile) permit(content []byte) error {
 	if t.inbox == nil {
 		return api.Errorf(api.Forbidden, "%s is not a control", t.Label)
+	} else if t.Locked {
+		return api.Errorf(api.Forbidden, "this sign-in may see %s, but not set it", t.Label)
 	}
 	v, err := t.inbox.ParseJSON(content)
 	if err != nil {

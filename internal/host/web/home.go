@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -44,14 +45,8 @@ type board struct {
 
 	program *body.Program
 	byName  map[string]*boardTile
-}
-
-// shownTo gives the family only tiles that the program has asked for. Otherwise, removing the last would open every input to them.
-func (b *board) shownTo(role api.Role) *board {
-	if role == api.Family && b.program != nil && b.program.Tiles == nil {
-		return boardOf(nil)
-	}
-	return b
+	// narrowed has the *board of each person who has asked.
+	narrowed sync.Map
 }
 
 type boardTile struct {
@@ -63,7 +58,12 @@ type boardTile struct {
 	// Traced is set if what it shows keeps the chains behind its values.
 	Traced bool `json:"traced,omitempty"`
 
+	// Locked is set for a control that this person may only look at.
+	Locked bool `json:"locked,omitempty"`
+
 	inbox *value.Type
+	// traced is the component at which those chains end.
+	traced string
 }
 
 func boardOf(program *body.Program) *board {
@@ -77,8 +77,10 @@ func boardOf(program *body.Program) *board {
 		if shown, err := value.ParseType(t.Type); err == nil {
 			t.Shows = shown.Required().Kind().String()
 		}
-		if c, shows := program.Index(t.From); shows {
-			t.Traced = trace.EndOf(program.Graph, c) != graph.None
+		for _, name := range []string{t.From + tiles.KeeperSuffix, t.From} {
+			if c, shows := program.Index(name); shows && trace.EndOf(program.Graph, c) != graph.None {
+				t.Traced, t.traced = true, name
+			}
 		}
 		if c, sends := program.Index(t.Set); sends {
 			if t.inbox, _ = value.ParseType(program.Components[c].Inbox); t.inbox != nil {
@@ -104,15 +106,6 @@ type moment struct {
 	board *board
 }
 
-func (m moment) shownTo(role api.Role) moment {
-	if shown := m.board.shownTo(role); shown != m.board {
-		if m.Board = shown.Version; m.Values != nil {
-			m.Values = map[string]tileValue{}
-		}
-	}
-	return m
-}
-
 type tileValue struct {
 	// JSON is text, because a browser would round integers above 2^53. For a small record or map, Fields has that of each part.
 	JSON   string            `json:"json,omitempty"`
@@ -129,6 +122,9 @@ type entrance struct {
 	Name    string   `json:"name"`
 	Addrs   []string `json:"addrs,omitempty"`
 	Relayed []string `json:"relayed,omitempty"`
+	// Away is set if this host cannot reach it, and Holds if the Body counts on it for a majority.
+	Away  bool `json:"away,omitempty"`
+	Holds bool `json:"holds,omitempty"`
 }
 
 func (h *home) tiles() *board {
@@ -161,8 +157,9 @@ func (h *home) current() moment {
 	defer cancel()
 	b := h.tilesLocked()
 	pace := paceOf(b.program)
-	next := moment{Pace: pace.Milliseconds(), Hosts: h.entrances()}
-	if !access.Stranded(ctx, h.body) {
+	status, _ := access.MemberStatus(ctx, h.body) // A member that does not run has no majority.
+	next := moment{Pace: pace.Milliseconds(), Hosts: h.entrances(status.Up)}
+	if status.Majority {
 		if values, _, err := report.Values(ctx, h.body, ledger.Look{}); err == nil {
 			b = h.tilesLocked() // That has waited for the newest program.
 			if marks, err := stalenessIn(ctx, h.body, b.program, values); err == nil {
@@ -182,13 +179,13 @@ func addressOf(v *view.View) string {
 	return cmp.Or(ip, v.Address().Name)
 }
 
-func (h *home) entrances() []entrance {
+func (h *home) entrances(up []view.MemberID) []entrance {
 	list, v := []entrance{}, h.body.View()
 	for _, m := range v.Members {
 		if m.Remote { // which must never be shown a token
 			continue
 		}
-		e := entrance{Name: m.Name, Addrs: m.Addrs}
+		e := entrance{Name: m.Name, Addrs: m.Addrs, Away: up != nil && !slices.Contains(up, m.ID), Holds: v.Holders.Votes(m.ReplicaID)}
 		for _, addr := range relay.Addrs(v, m.Key) {
 			if web := relay.WebHost(addr); web != "" {
 				e.Relayed = append(e.Relayed, web)

@@ -21,9 +21,15 @@ const picturePatience = 10 * time.Second
 // pictures fetches one at a time, and keeps the last, so that tabs which ask together share its bytes.
 type pictures struct {
 	mu   sync.Mutex
-	tile *boardTile
+	tile pictureOf
 	seq  uint64
 	data []byte
+}
+
+// pictureOf is the same for all who see a tile.
+type pictureOf struct {
+	output *shape.Component
+	field  string
 }
 
 func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]byte, error) {
@@ -36,6 +42,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	if err != nil {
 		return nil, err
 	}
+	of := pictureOf{output, t.Field}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	traffic, err := report.Traffic(ctx, b)
@@ -43,7 +50,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 		return nil, err
 	}
 	switch flow := traffic.Components[t.From]; {
-	case p.tile == t && p.seq == flow.Out:
+	case p.tile == of && p.seq == flow.Out:
 	case flow.Unacknowledged == 0:
 		return nil, api.Errorf(body.Rejected, "the last picture is not kept")
 	default:
@@ -55,7 +62,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 		if err != nil {
 			return nil, err
 		}
-		p.tile, p.seq, p.data = t, flow.Out, data
+		p.tile, p.seq, p.data = of, flow.Out, data
 	}
 	return p.data, nil
 }

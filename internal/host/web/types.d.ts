@@ -12,6 +12,7 @@ export interface Tile {
   optional?: boolean;
   traced?: boolean;
   why?: boolean;
+  locked?: boolean;
   unit?: string;
   digits?: number;
   on?: string;
@@ -41,6 +42,8 @@ export interface Entrance {
   name: string;
   addrs?: string[];
   relayed?: string[];
+  away?: boolean;
+  holds?: boolean;
 }
 
 export interface Now {
@@ -49,6 +52,15 @@ export interface Now {
   clock: number;
   role: string;
   visitor: boolean;
+}
+
+// A sight is all that the family's view showed at one time.
+export interface Sight {
+  board: Board;
+  role: string;
+  visitor: boolean;
+  values: Record<string, Value>;
+  at: number;
 }
 
 export interface Series {
@@ -96,6 +108,7 @@ export interface Traces {
   values: Trace[];
   stops: Trace[];
   waits?: { component: string; why: string }[];
+  labels?: Record<string, string>;
   untraced?: number;
   partial?: boolean;
 }

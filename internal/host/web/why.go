@@ -1,6 +1,8 @@
 package web
 
 import (
+	"cmp"
+
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -12,6 +14,8 @@ import (
 type explanation struct {
 	*api.Traces
 	Waits []wait `json:"waits,omitempty"`
+	// Labels has those of the components that have tiles.
+	Labels map[string]string `json:"labels,omitempty"`
 }
 
 type wait struct {
@@ -19,12 +23,13 @@ type wait struct {
 	Why       string `json:"why"`
 }
 
-func why(r *hostapi.Request, _ *home, t *boardTile) (any, error) {
+func why(r *hostapi.Request, h *home, t *boardTile) (any, error) {
 	if r.Grant.Role == api.Family && !t.Why { // A trace shows components that have no tile.
-		return nil, api.Errorf(api.Forbidden, "the family may not see what led to %s, unless its tile has why = true", t.Label)
+		return nil, api.Errorf(api.Forbidden, "the family may not see what led to %s, unless its tile has why = true and that shows nothing which is hidden from them", t.Label)
 	}
-	return hostapi.Traces(r, t.From, func(r *hostapi.Request, traces *api.Traces) (any, error) {
-		told := explanation{Traces: traces}
+	voice, labels := h.tiles().shownTo(r.Grant).voice()
+	return hostapi.Traces(r, cmp.Or(t.traced, t.From), voice, func(r *hostapi.Request, traces *api.Traces) (any, error) {
+		told := explanation{Traces: traces, Labels: labels}
 		if r.URL.Query().Get("before") != "" { // What waits now says nothing of then.
 			return told, nil
 		}

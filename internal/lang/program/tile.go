@@ -19,11 +19,13 @@ const (
 	maxTileText = 200
 	maxChoices  = 100
 	maxDigits   = 10
+	// peopleSince is the first language in which a tile can name people.
+	peopleSince = 6
 )
 
 // Every tile may have the commonAttributes, and those of its face.
 var (
-	commonAttributes = []string{"for_each", "from", "as", "room", "label", "order", "why"}
+	commonAttributes = []string{"for_each", "from", "as", "room", "label", "order", "why", "seen_by", "set_by"}
 	faceAttributes   = map[shape.Face][]string{
 		shape.Switch:  {"set", "field", "on", "off"},
 		shape.Slider:  {"set", "field", "min", "max", "step", "unit", "digits"},
@@ -54,6 +56,7 @@ func (r *tileReader) read() {
 	r.readLimits()
 	r.chooseFace()
 	r.checkFace()
+	r.readPeople()
 	if r.shown != nil {
 		r.tile.Type = r.shown.String()
 		r.budget.Hold(r.block.DefRange(), int64(len(r.tile.Type)))
@@ -336,19 +339,53 @@ func (r *tileReader) checkFace() {
 	}
 }
 
+func (r *tileReader) readPeople() {
+	t := &r.tile
+	t.SeenBy, t.SetBy = r.people("seen_by"), r.people("set_by")
+	if t.SetBy == nil {
+		return
+	} else if t.Set == "" {
+		r.fail("set_by", "it is no control, so nobody can set it")
+	}
+	for _, name := range *t.SetBy {
+		if t.SeenBy != nil && !slices.Contains(*t.SeenBy, name) {
+			r.fail("set_by", "%s is not in seen_by, and so would not get the tile", name)
+		}
+	}
+}
+
+func (r *tileReader) people(attribute string) *[]string {
+	if !r.has(attribute) {
+		return nil
+	} else if r.language < peopleSince {
+		r.fail(attribute, "%s needs a Body of version %d; `bodyline status` says which members it waits for", attribute, peopleSince)
+	}
+	names := []string{}
+	for _, name := range r.given(attribute, value.ListOf(value.StringType)).Items() {
+		if !tiles.IsPerson(name.Text()) {
+			r.fail(attribute, "%q cannot be the name in `bodyline page --for NAME`: %s", name.Text(), tiles.PersonRule)
+		}
+		r.budget.Hold(r.block.DefRange(), int64(len(name.Text())))
+		names = append(names, name.Text())
+	}
+	return &names
+}
+
 // keepValue has the tile show an output of its own, unless the Body keeps the value anyway. Of an input or a source, it keeps no picture.
+// Traces end only at outputs and variables, so "Why?" needs that output too.
 func (r *tileReader) keepValue() {
 	from := r.source.from
 	stands := from.TakesSends() || from.Edge == shape.Source || from.Kind == "variable" || from.Presents && from.Plain && !from.Keyed
 	stands = stands && r.source.port == "" && r.tile.As != shape.Picture
+	explained := from.Kind != "variable" && (r.tile.Why || from.Presents)
 	if r.source.port == "" && from.Edge == shape.Output {
 		return
-	} else if _, whole := r.port(r.source); stands && (r.tile.Field == "" || !tiles.CanGrow(whole)) {
+	} else if _, whole := r.port(r.source); stands && !explained && (r.tile.Field == "" || !tiles.CanGrow(whole)) {
 		return
 	}
 	keeper := r.keeperOf(r.source)
 	r.ensure(keeper)
-	if keeper.Shown = true; !stands { // Otherwise the page turns to it only for a large record.
+	if keeper.Shown = true; !stands { // Otherwise the page turns to it only for a large record, or a trace.
 		r.tile.From = keeper.Name
 	}
 }

@@ -15,6 +15,14 @@ import (
 // KeeperSuffix ends the name of the output that keeps a component's last value for its tiles.
 const KeeperSuffix = ".tile"
 
+// PersonRule says what IsPerson takes.
+const PersonRule = "a name has letters, digits, - and _, and 40 bytes at most"
+
+// IsPerson reports whether a sign-in can be for that name.
+func IsPerson(name string) bool {
+	return name != "" && len(name) <= 40 && !strings.ContainsFunc(name, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) && r != '-' && r != '_' })
+}
+
 // Title makes "Living room" of living_room.
 func Title(name string) string {
 	first, size := utf8.DecodeRuneInString(name)

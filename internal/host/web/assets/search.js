@@ -4,7 +4,7 @@ import { fieldById } from "./dom.js";
 
 export const query = () => fieldById("search").value.trim().toLowerCase();
 
-export const matches = (text) => (component) => ["name", "kind", "host"].some((key) => component[key]?.toLowerCase().includes(text));
+export const matches = (text) => (component) => text.split(/\s+/).every((word) => ["name", "kind", "host"].some((key) => component[key]?.toLowerCase().includes(word)));
 
 export function clearSearch() {
   fieldById("search").value = "";

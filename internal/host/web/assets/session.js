@@ -50,7 +50,18 @@ export async function call(path, { token = localStorage.getItem(slot), patience 
   throw error.unsure ? new Unsure(error.reason) : Object.assign(new Refusal(error.reason), { status: response.status });
 }
 
+// This has what the family's view last showed, for a reload during an outage. Only the same sign-in gets it back.
+const sightSlot = `sight:${body}`;
+
+// signedInAs is the token that this tab began with. Another tab may have replaced it since.
+let signedInAs = null;
+
+export const keepSight = (sight) => signedInAs === localStorage.getItem(slot) && localStorage.setItem(sightSlot, JSON.stringify(sight));
+
+export const keptSight = () => JSON.parse(localStorage.getItem(sightSlot) ?? "null");
+
 function keep(token) {
+  localStorage.removeItem(sightSlot);
   localStorage.setItem(slot, token);
   localStorage.setItem("body", body);
 }
@@ -68,6 +79,7 @@ export async function signIn() {
   if (failure && !old) throw new SignedOut(failure);
   if (failure) localStorage.setItem(failureSlot, failure);
   await askAboutFailedLink();
+  signedInAs = localStorage.getItem(slot);
 }
 
 // trade returns why it has not signed the browser in, or nothing.
@@ -137,6 +149,7 @@ const isOwners = (token) => pulseFor(token).then(mayVouch);
 const end = (token) => succeeds(call("/v1/page/logout", { method: "POST", token }));
 
 export function showSignedOut(reason) {
+  localStorage.removeItem(sightSlot);
   document.querySelectorAll("dialog").forEach((sheet) => sheet.close());
   byId("signed-out").hidden = false;
   setText(byId("why-signed-out"), reason);
@@ -152,9 +165,9 @@ export async function signOut() {
 
 // continueAt opens another member's page, and hands it the token without putting that in an address.
 // It takes the present identity of the Body, which after a recovery is not the one that this browser signed in to.
-export function continueAt(addr, identity) {
+export function continueAt(addr, identity, path = location.pathname) {
   const origin = new URL(`https://${addr}`).origin;
-  const tab = open(`${origin}${location.pathname}?body=${encodeURIComponent(identity)}#${handOver}`);
+  const tab = open(`${origin}${path}?body=${encodeURIComponent(identity)}#${handOver}`);
   addEventListener("message", (message) => {
     if (message.source === tab && message.origin === origin) tab?.postMessage(localStorage.getItem(slot), origin);
   });

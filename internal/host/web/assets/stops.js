@@ -4,18 +4,22 @@ import { byId, el, redraw, series } from "./dom.js";
 
 const named = 8;
 
-const line = (what, why) => el("p", el("b", what), " ", el("span.quiet", why));
+const line = (what, why, ...remedy) => el("p", el("b", what), " ", el("span.quiet", `${why}. `, ...remedy));
 
 function some({ names, why }) {
-  const shown = names.length > named ? [...names.slice(0, named), `${names.length - named} more`] : names;
-  return line(series(shown), why);
+  const rest = names.slice(named);
+  return el(
+    "div",
+    line(rest.length ? names.slice(0, named).join(", ") : series(names), why, "Give a second host what that needs, with ", el("code", "bodyline offer"), ", ", el("code", "secret"), " or ", el("code", "folder"), "."),
+    rest.length && el("details", el("summary", `and ${rest.length} more`), rest.join(", ")),
+  );
 }
 
 function inWords({ majority, address, mqtt, components = [] }) {
   return [
-    majority && line("Everything", "the majority goes with it"),
-    address && line("The Body's address", "no other host can take it"),
-    mqtt && line("MQTT", "for the devices that connect to it"),
+    majority && line("Everything", "the majority goes with it", "Keep three hosts with storage running; ", el("code", "bodyline invite"), " adds one."),
+    address && line("The Body's address", "no other host can take it", el("code", "bodyline status"), " says what the others lack."),
+    mqtt && line("MQTT", "for the devices that connect to it", "Give them an address that follows a live host, with ", el("code", "bodyline set address"), "."),
     ...components.map(some),
   ];
 }

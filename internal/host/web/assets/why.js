@@ -5,6 +5,15 @@ import { button, counted, el, input, when } from "./dom.js";
 
 const [few, most] = [10, 256];
 
+// labels has those of the components in the sheet that have tiles.
+/** @type {Map<string, string>} */
+let labels = new Map();
+
+const called = (/** @type {string} */ component) => el("b", labels.get(component) ?? component);
+
+// A gate's side has the name of its attribute, which means nothing to the family.
+const cause = (/** @type {string} */ side, /** @type {string} */ kind) => (kind === "gate" && side === "by" ? "What opened or shut it" : `How “${labels.get(side) ?? side}” came about`);
+
 /** @param {TraceStep[]} steps @returns {HTMLElement} */
 const chain = (steps) => el("ol.chain", steps.flatMap((step) => [step.cause_not_kept && el("li.missing", "What led to the next step is not kept."), link(step)]));
 
@@ -12,9 +21,9 @@ const chain = (steps) => el("ol.chain", steps.flatMap((step) => [step.cause_not_
 const link = ({ component, says, time, kind, host, sides = [] }) =>
   el(
     "li",
-    el("p", el("b", component), " ", el("bdi", says)),
+    el("p", called(component), " ", el("bdi", says)),
     el("p.quiet", [when(time), kind, host].filter(Boolean).join(" · ")),
-    sides.map(({ name, steps }) => (steps ? el("div.side", el("p.quiet", `How “${name}” came about`), chain(steps)) : el("p.side.quiet", `How “${name}” came about is not kept.`))),
+    sides.map(({ name, steps }) => (steps ? el("div.side", el("p.quiet", cause(name, kind)), chain(steps)) : el("p.side.quiet", `${cause(name, kind)} is not kept.`))),
   );
 
 /** @param {Trace} trace @param {boolean} open */
@@ -24,7 +33,7 @@ const entry = ({ time, summary, steps }, open) => Object.assign(el("details", el
 const lists = ({ values, stops, waits = [], untraced, partial }) =>
   el(
     "div.lists",
-    waits.length && el("section.waiting", el("h3", "What is held up now"), waits.map(({ component, why }) => el("p", el("b", component), ": ", el("bdi", why)))),
+    waits.length && el("section.waiting", el("h3", "What is held up now"), waits.map(({ component, why }) => el("p", called(component), ": ", el("bdi", why)))),
     untraced && el("p.missing", `No trace is kept of the last ${counted(untraced, "value")}. Values are not traced while they come too fast, or the Body is nearly full.`),
     values.length && el("section.arrived", el("h3", "What happened"), values.map((trace) => entry(trace, values.length === 1))),
     stops.length && el("section.halted", el("h3", "What stopped or waits on the way"), stops.map((trace) => entry(trace, false))),
@@ -47,6 +56,7 @@ export function showWhy(title, ask) {
       if (before.value) query.set("before", new Date(new Date(before.value).getTime() + 59999).toISOString()); // That minute counts.
       const traces = await ask(query);
       if (turn !== asked) return;
+      labels = new Map(Object.entries(traces.labels ?? {}));
       content.replaceChildren(lists(traces));
       more.hidden = limit === most || Math.max(traces.values.length, traces.stops.length) < limit;
     } catch (error) {

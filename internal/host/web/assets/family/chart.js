@@ -63,8 +63,8 @@ const keptSince = (/** @type {Series} */ { kept_since: time }) => (time ? `, but
 
 const seconds = (/** @type {string} */ time) => Date.parse(time) / 1000;
 
-/** @param {Tile} tile @param {Series} series @param {HTMLElement} area @param {HTMLElement} caption */
-function plot(tile, series, area, caption) {
+/** @param {Tile} tile @param {Series} series @param {HTMLElement} area @param {HTMLElement} caption @param {HTMLElement} legend */
+function plot(tile, series, area, caption, legend) {
   const { names, columns, times, low, high, partial } = tabulate(series);
   const describe = (/** @type {number | null | undefined} */ row) => {
     const picked = typeof row === "number";
@@ -74,7 +74,8 @@ function plot(tile, series, area, caption) {
       return (names.length > 1 || value !== null) && el("span", dot, names.length > 1 && el("bdi", name), " ", value !== null && el("b", withUnit(tile, number(tile, value))));
     });
     const summary = `${number(tile, low)} to ${withUnit(tile, number(tile, high))}${partial ? ", of the part that fits" : ""}${keptSince(series)}`;
-    caption.replaceChildren(el("p", el("span", picked ? moment(times[row] * 1000) : summary), lines));
+    caption.replaceChildren(el("p", el("span", picked ? moment(times[row] * 1000) : summary), names.length === 1 && lines));
+    legend.replaceChildren(...(names.length > 1 ? lines.filter((line) => line !== false) : []));
   };
   const axis = { stroke: themed("--quiet"), font: `11px ${getComputedStyle(document.body).fontFamily}`, ticks: { show: false }, gap: 4 };
   const format = (/** @type {number} */ step) => /** @type {Intl.DateTimeFormatOptions} */ (step < 86400 ? { timeStyle: "short" } : { month: "short", day: "numeric" });
@@ -101,7 +102,7 @@ function plot(tile, series, area, caption) {
 
 /** @type {FaceMaker} */
 export function chart(tile) {
-  const [area, caption] = [el("div.plot"), el("div.caption")];
+  const [area, caption, legend] = [el("div.plot"), el("div.caption"), el("div.legend")];
   /** @type {import("uplot") | null} */
   let drawn = null;
   let [span, due, inSight, requests] = ["day", 0, false, 0];
@@ -111,6 +112,7 @@ export function chart(tile) {
     drawn = null;
     area.replaceChildren(el("p.none", remark));
     setText(caption, "");
+    setText(legend, "");
   };
   const tabs = spans.map((each) =>
     button(each, () => {
@@ -132,7 +134,7 @@ export function chart(tile) {
     else if (!series.points.length) clear(`Nothing in the last ${span}${keptSince(series)}`);
     else {
       clear();
-      drawn = plot(tile, series, area, caption);
+      drawn = plot(tile, series, area, caption, legend);
     }
   }
 
@@ -146,7 +148,7 @@ export function chart(tile) {
   size.observe(area);
   dark.addEventListener("change", recolour);
   return {
-    below: el("div", caption, area, el("div.spans", tabs)),
+    below: el("div", caption, area, legend, el("div.spans", tabs)),
     show: refresh,
     close() {
       sight.disconnect();

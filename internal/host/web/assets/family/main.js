@@ -1,10 +1,10 @@
 // The family's page: asks for the values again and again, and keeps a tile for each thing in each room.
 
-/** @import { Board } from "../../types.js" */
+/** @import { Board, Sight } from "../../types.js" */
 import { notice } from "../dock.js";
-import { arrange, byId, el, fieldById, setText, whileHidden } from "../dom.js";
-import { body, pasteLink, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
-import { ask, callHost, sleep, untilHurried } from "./reach.js";
+import { arrange, byId, el, fieldById, series, setText, whileHidden } from "../dom.js";
+import { body, continueAt, keepSight, keptSight, pasteLink, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
+import { ask, callHost, host, identity, members, sleep, untilHurried } from "./reach.js";
 import { checkSpares } from "./spares.js";
 import { TileView } from "./tile.js";
 import { moment } from "./words.js";
@@ -16,11 +16,13 @@ const overdue = 2500;
 
 /** @type {Board | null} */
 let board = null;
+/** @type {Sight | null} */
+let latest = null;
 /** @type {Map<string, TileView>} */
 let views = new Map();
 /** @type {Map<string, {section: HTMLElement, grid: HTMLElement}>} */
 let rooms = new Map();
-let [laidOut, heard, pace] = ["", 0, 1000];
+let [laidOut, hostsChecked, heard, pace] = ["", "", 0, 1000];
 
 // layOut keeps the tiles that a deploy has left alone, with whatever has been typed in them.
 /** @param {Board} board @param {boolean} maySend @param {boolean} seesAll */
@@ -55,23 +57,49 @@ function filter() {
   setText(byId("nothing"), views.size ? "Nothing matches." : "There is nothing to show yet.");
 }
 
+/** @param {Sight} sight @param {number} asked */
+function show({ board, role, visitor, values }, asked) {
+  const maySend = role !== "watch" && !visitor;
+  if (laidOut !== `${board.version} ${maySend} ${role}`) {
+    laidOut = `${board.version} ${maySend} ${role}`;
+    layOut(board, maySend, role !== "family");
+  }
+  byId("main").hidden = false;
+  byId("to-hosts").hidden = role === "family";
+  const byTile = new Map(Object.entries(values));
+  views.forEach((view) => view.update(byTile.get(view.tile.name) ?? {}, asked));
+}
+
+// recall returns what the page last showed, even before a reload, and makes that the time when it last heard.
+/** @param {string} [version] @returns {Sight | null} */
+function recall(version) {
+  /** @type {Sight | null} */
+  const sight = latest ?? keptSight();
+  if (!sight || (version && sight.board.version !== version)) return null;
+  heard = sight.at;
+  return sight;
+}
+
+/** @param {import("../../types.js").Entrance[]} suspects */
+function switchOn(suspects) {
+  const names = suspects.filter((member) => member.holds).map((member) => member.name);
+  return names.length ? ` Check that ${series(names)} ${names.length > 1 ? "are" : "is"} switched on.` : "";
+}
+
 async function poll() {
   const [asked, askedAt] = [performance.now(), Date.now()];
   const { moment: now, role, visitor } = await ask();
   if (now.board !== board?.version) board = /** @type {Board} */ (await (await callHost("tiles")).json());
   if (now.board !== board.version) return; // A deploy came in between.
-  const maySend = role !== "watch" && !visitor;
-  if (laidOut !== `${board.version} ${maySend} ${role}`) {
-    laidOut = `${board.version} ${maySend} ${role}`;
-    layOut(board, maySend, role !== "family");
-    checkSpares();
+  const hosts = JSON.stringify([host.origin, members]);
+  if (hostsChecked !== hosts) checkSpares();
+  [hostsChecked, pace] = [hosts, now.pace];
+  const sight = { board, role, visitor, values: now.values ?? {}, at: askedAt };
+  if (!now.values) {
+    show({ ...sight, values: recall(board.version)?.values ?? {} }, -Infinity);
+    return markOld(`The house has stopped, because too few of its hosts are running.${switchOn(members.filter((member) => member.away))}`);
   }
-  byId("main").hidden = false;
-  byId("to-hosts").hidden = role === "family";
-  pace = now.pace;
-  if (!now.values) return markOld("The house has stopped, because too few of its hosts are running.");
-  const values = new Map(Object.entries(now.values));
-  views.forEach((view) => view.update(values.get(view.tile.name) ?? {}, asked));
+  show((latest = sight), asked);
   heard = askedAt;
   byId("main").classList.remove("stale");
   notice("");
@@ -98,7 +126,9 @@ async function watch() {
     } catch (error) {
       if (!byId("signed-out").hidden) return;
       if (error instanceof SignedOut) throw error;
-      markOld("The house is not answering.");
+      const sight = !laidOut && recall();
+      if (sight) show(sight, -Infinity);
+      markOld(`The house is not answering.${switchOn(members)}`);
     }
     await Promise.race([hurried, sleep(pace)]);
     await whileHidden();
@@ -112,6 +142,11 @@ function keepFiles() {
 }
 
 byId("to-hosts").setAttribute("href", `/hosts?body=${encodeURIComponent(body)}`);
+byId("to-hosts").onclick = (event) => {
+  if (host.origin === location.origin) return;
+  event.preventDefault(); // The page's own host was lost.
+  continueAt(new URL(host.origin).host, identity, "/hosts");
+};
 byId("find").oninput = filter;
 byId("sign-out").onclick = () => confirm("Sign out? Signing in again takes a new QR code or link.") && signOut();
 byId("paste").onsubmit = (event) => {
@@ -122,6 +157,7 @@ byId("spares").ontoggle = checkSpares;
 // A key that is held down would flip a switch again and again.
 byId("rooms").addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && event.preventDefault());
 document.addEventListener("visibilitychange", () => {
+  if (document.hidden && latest && byId("signed-out").hidden) keepSight(latest);
   markIfOld();
   if (!document.hidden && heard) checkSpares();
 });

@@ -36,7 +36,7 @@ export class TileView {
 
   /** @param {Tile} tile @param {boolean} maySend @param {boolean} seesAll */
   constructor(tile, maySend, seesAll) {
-    const as = tile.set && !maySend ? "reading" : tile.as;
+    const as = tile.set && (!maySend || tile.locked) ? "reading" : tile.as;
     this.tile = tile;
     this.#face = faces[as](tile, (json) => void this.#send(json).then(hurry));
     this.element = el(`article.card.as-${as}`, el("div.top", el("h3", tile.label), this.#face.beside), this.#face.below, this.#note);
