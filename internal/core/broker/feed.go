@@ -86,6 +86,9 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 		next.Time = min(next.Time, meta.Corrected(it.arrived))
 	}
 	least := meta.Corrected(p.lineup.fedAt())
+	if l := p.lineup; l.unnoted > 0 { // Each of those has taken at most one turn.
+		least, l.unnoted = min(max(least, next.Time)+judge.TurnStep*int64(l.unnoted), b.facts.Stamp), 0
+	}
 	if p != p.lineup.last || p.forks && len(b.feeds) < mostForkedFeeds {
 		least += judge.TurnStep
 	}
@@ -120,7 +123,7 @@ func (b *Broker) feed(p *port, it *item) {
 	b.fed = wire.AppendBytes(b.fed, value)
 	last.Values, last.Count = b.fed[start:], last.Count+1
 	b.store.effort += len(value)
-	p.overdraft += len(value)
+	p.overdraft, p.fed = p.overdraft+len(value), p.fed+1
 	wire.GiveBack(value)
 	b.hurry()
 }

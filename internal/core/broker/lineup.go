@@ -17,6 +17,8 @@ type lineup struct {
 	waits bool
 	// last had the latest message, unless it is nil.
 	last *port
+	// unnoted counts the messages that have entered since their times were last stored, as under a leader of 3b4e5495.
+	unnoted uint64
 }
 
 // fedAt is the time of that message.
@@ -27,27 +29,43 @@ func (l *lineup) fedAt() view.Noted {
 	return l.last.fedAt
 }
 
-// turnsVersion is the first that stores a session's lastTurn.
-const turnsVersion = 6
-
 // noteTurns has the step store how far the times of each lineup with a queue have come. They run ahead of the arrivals,
 // so a new leader that went by those alone would date the rest of the queue before what has entered.
 func (b *Broker) noteTurns() {
-	if b.facts.View.Version < turnsVersion {
-		return
-	}
+	counts := b.inputsWait() // A deploy may join any input to one that has a queue.
 	for _, l := range b.lineups {
+		if !l.waits {
+			l.unnoted = 0
+		}
 		for _, s := range l.inputs {
 			var turn view.Noted
 			if l.waits {
 				turn = s.Port.fedAt
 			}
-			if s.lastTurn != turn {
-				s.lastTurn = turn
+			if s.HeardAt != turn {
+				s.HeardAt = turn
+				b.touchTerms(s)
+			}
+			if counts && l.unnoted == 0 && s.landed != b.entered(s.Port) {
+				s.landed = b.entered(s.Port)
 				b.touch(s)
 			}
 		}
 	}
+}
+
+// entered counts all the messages that an input has had, with those of this step.
+func (b *Broker) entered(p *port) uint64 {
+	return b.program.Metadata().Flows[p.stream].Head + p.fed
+}
+
+// hasEarlierQueue reports whether an input's next item is one that an earlier leader has left.
+func (b *Broker) hasEarlierQueue(s *session) bool {
+	if s.waiting.count == 0 {
+		return false
+	}
+	it, _ := s.waiting.front()
+	return it.id <= b.firstID
 }
 
 // findLineups sorts the inputs into lineups.
@@ -68,7 +86,11 @@ func (b *Broker) findLineups() {
 	}
 	b.lineups = slices.DeleteFunc(b.lineups, func(l *lineup) bool { return len(l.inputs) == 0 })
 	for _, l := range b.lineups {
+		inherited := slices.ContainsFunc(l.inputs, b.hasEarlierQueue)
 		for _, s := range l.inputs {
+			if inherited {
+				l.unnoted += max(b.entered(s.Port), s.landed) - s.landed
+			}
 			if l.last == nil || meta.Corrected(s.Port.fedAt) > meta.Corrected(l.last.fedAt) {
 				l.last = s.Port
 			}

@@ -10,8 +10,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // meetingInputs is a program whose two inputs lead to one gate, and always have room.
@@ -40,8 +40,23 @@ func newMeetingInputs(r *rig) meetingInputs {
 	return meetingInputs{noProgram{rig: r, meta: meta}}
 }
 
+// formerMessages is how many each input has had before its replay.
+const formerMessages = 1000
+
+// rewriteInputs changes the stored sessions of the inputs.
+func (r *rig) rewriteInputs(change func(*session)) {
+	r.broker.lineups = nil
+	for _, s := range r.broker.ports {
+		change(s)
+		r.broker.touchTerms(s)
+	}
+	r.unsaved = append(r.unsaved, r.broker.cut())
+	r.commit()
+}
+
 // replayThroughElections has a new leader follow each step that feeds an input. It returns the feeds that were saved.
-func replayThroughElections(r *rig, count int) (feeds []record.BrokerFeed) {
+// leave changes what each leader has stored of an input.
+func replayThroughElections(r *rig, count int, leave func(*session)) (feeds []record.BrokerFeed) {
 	sensor := r.client(hello{Client: "sensor"})
 	for n := range count {
 		sensor.publish(message{Topic: fmt.Sprintf("%c/%d", 'a'+n%2, n), QoS: 1, Retain: true}, "on")
@@ -49,6 +64,9 @@ func replayThroughElections(r *rig, count int) (feeds []record.BrokerFeed) {
 	sensor.leave()
 	r.settle()
 	program := newMeetingInputs(r)
+	for i := range program.meta.Flows {
+		program.meta.Flows[i].Head = formerMessages
+	}
 	r.facts.Credit, r.facts.Stamp = 4096, r.facts.Time
 	r.broker = New(&r.saved, program, r.facts)
 	for r.step() {
@@ -58,7 +76,11 @@ func replayThroughElections(r *rig, count int) (feeds []record.BrokerFeed) {
 		reader := wire.NewReader(r.unsaved[0].Record[1:])
 		step, _ := record.ReadBrokerStep(&reader)
 		r.commit()
+		for _, feed := range step.Feeds {
+			program.meta.Flows[feed.Inbox].Head += uint64(feed.Count)
+		}
 		if feeds = append(feeds, step.Feeds...); len(step.Feeds) > 0 {
+			r.rewriteInputs(leave)
 			r.tick(time.Second)
 			r.facts.Stamp = r.facts.Time
 			r.broker = New(&r.saved, program, r.facts)
@@ -69,28 +91,33 @@ func replayThroughElections(r *rig, count int) (feeds []record.BrokerFeed) {
 
 // journal/bugs/broker-replay-order.md
 func TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered(t *testing.T) {
-	atEachVersion(t, checkReplayTimes)
+	atEachVersion(t, func(t *testing.T, at version.Number) { checkReplayTimes(t, at, 0, func(*session) {}) })
 }
 
-func checkReplayTimes(t *testing.T, at version.Number) {
-	if at < turnsVersion && known.Bug(t, "ns after the one before it") {
-		return
-	}
-	const count = 100
+// A leader of 3b4e5495 stores neither a time nor a count.
+func TestALeaderAfterOneOfTheEarlierReleaseDoesSoToo(t *testing.T) {
+	checkReplayTimes(t, 5, 2*formerMessages+replayed, func(s *session) { s.HeardAt, s.landed = view.Noted{}, 0 })
+}
+
+const replayed = 100
+
+// checkReplayTimes lets a new leader skip so many turns.
+func checkReplayTimes(t *testing.T, at version.Number, skipped int64, leave func(*session)) {
+	const count = replayed
 	r := newRig(t)
 	r.facts.View.Version = at
 	began := r.facts.Time
-	feeds := replayThroughElections(r, count)
+	feeds := replayThroughElections(r, count, leave)
 	if elections := (r.facts.Time - began) / int64(time.Second); len(feeds) != count || elections < 2 {
 		t.Fatalf("the inputs took %d turns under %d leaders, want %d under several", len(feeds), elections, count)
 	}
 	for n := 1; n < count; n++ {
-		if gap := feeds[n].Time - feeds[n-1].Time; gap < judge.TurnStep {
+		if gap := feeds[n].Time - feeds[n-1].Time; gap < judge.TurnStep || gap > (1+skipped)*judge.TurnStep {
 			t.Fatalf("message %d is dated %d ns after the one before it", n, gap)
 		}
 	}
 	for _, s := range readSessions(&r.broker.store) {
-		if s.lastTurn.At != 0 {
+		if s.Port != nil && s.HeardAt.At != 0 {
 			t.Errorf("%s keeps a turn after its queue has ended", s.describe())
 		}
 	}

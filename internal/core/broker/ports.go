@@ -46,9 +46,10 @@ type port struct {
 	Heard []heard `json:"heard,omitempty"`
 
 	component, stream int
-	// lineup is an input's, and fedAt the time of its last message.
+	// lineup is an input's, and fedAt the time of its last message. fed counts those of this step.
 	lineup *lineup
 	fedAt  view.Noted
+	fed    uint64
 	// recital is set while an input gets its retained messages.
 	recital *recital
 	// topics, for an output that has kin, has those of the values that it last read.
@@ -145,7 +146,8 @@ func (b *Broker) portsHaveWork() bool {
 func (b *Broker) cutPorts(step *record.BrokerStep) {
 	step.Feeds, b.feeds, b.fed = b.feeds, nil, nil
 	for _, s := range b.ports {
-		if p := s.Port; p.took > 0 {
+		p := s.Port
+		if p.fed = 0; p.took > 0 {
 			step.Takes, p.took = append(step.Takes, record.BrokerTake{Outbox: p.stream, Through: p.took}), 0
 		}
 	}

@@ -44,7 +44,7 @@ type terms struct {
 	LastListener uint64 `json:"last_listener,omitempty"`
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`
-	// HeardAt is when that connection's host was last heard.
+	// HeardAt is when that connection's host was last heard. An input's is its fedAt, for as long as its lineup has a queue.
 	HeardAt view.Noted `json:"heard_at,omitzero"`
 	// LostAt is from when that connection may have left a message unanswered, for as long as the client may yet repeat one.
 	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
@@ -76,6 +76,7 @@ type progress struct {
 	// replayFrom is the topic at which the first item that waits goes on, if it stands for retained messages.
 	replayFrom string
 	// stages has one for each item in flight. landed counts the items before those, and so gives their packet identifiers.
+	// An input's counts the messages that it had had when HeardAt was last right.
 	stages []stage
 	landed uint64
 	// stragglers are in order of place, and unreleased in order of packet identifier.
@@ -84,8 +85,6 @@ type progress struct {
 	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
 	dropped, unreported uint64
 	cause               string
-	// lastTurn is an input's fedAt, for as long as its lineup has a queue.
-	lastTurn view.Noted
 }
 
 type session struct {
@@ -182,7 +181,7 @@ func (b *Broker) loadSessions() {
 			b.sessions[s.name()] = s
 		}
 		if s.Port != nil && !s.Ended {
-			s.Port.fedAt, b.ports = s.lastTurn, append(b.ports, s)
+			s.Port.fedAt, b.ports = s.HeardAt, append(b.ports, s)
 		}
 		if s.listener = b.listener(s.Fence.Listener); s.listener != nil {
 			s.listener.sessions[s.Fence.Conn] = s
@@ -257,9 +256,6 @@ func (p *progress) encode(data []byte) []byte {
 	for _, g := range p.stragglers {
 		data = wire.AppendUints(data, uint64(g.packet), g.place)
 	}
-	if p.lastTurn != (view.Noted{}) {
-		data = wire.AppendUints(wire.AppendInt(data, p.lastTurn.At), p.lastTurn.Epoch)
-	}
 	return data
 }
 
@@ -274,9 +270,6 @@ func (p *progress) decode(data []byte) error {
 	}
 	for range r.Count() {
 		p.stragglers = append(p.stragglers, straggler{uint16(r.Uint()), r.Uint()})
-	}
-	if r.More() {
-		p.lastTurn = view.Noted{At: r.Int(), Epoch: r.Uint()}
 	}
 	if len(p.stages) != p.flight.count {
 		r.Fail()
