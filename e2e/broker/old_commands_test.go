@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -305,5 +306,25 @@ func TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge(t *testing.T) {
 	phone.Send(&packets.Pingreq{})
 	NextPacket[*packets.Pingresp](phone)
 	repeat("ring") // It was first sent after the ping.
+	lock.Expect("lock", "ring")
+}
+
+// The phone's link broke just after its CONNACK, and its host dies before it has noticed.
+func TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAge(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	hosts := OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", strings.Replace(expiringLock, `"5s"`, `"15s"`, 1)))
+	AwaitWhole(t, hosts)
+	lock := ConnectWire(t, hosts[0].Addr, Lasting("lock"))
+	lock.Subscribe("lock", 0)
+	ConnectWire(t, hosts[2].Addr, Lasting("phone"))
+	time.Sleep(20 * time.Second)
+	hosts[2].Kill()
+	time.Sleep(3 * time.Second) // The leader misses that host meanwhile.
+	phone := ConnectWire(t, hosts[1].Addr, Lasting("phone"))
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1, Duplicate: true})
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }

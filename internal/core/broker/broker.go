@@ -191,11 +191,15 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	if b.facts.View.Held && !facts.View.Held {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
+	dated := b.datesRepeats()
 	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
 		b.level, b.hops = b.store.bytes, nil
 	}
 	if !b.isShort() {
 		b.lastEqualPart = 0
+	}
+	if !dated && b.datesRepeats() {
+		b.storeLosses()
 	}
 	b.followProgram()
 	b.keepPulse()
@@ -285,7 +289,10 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 	}
 	s := l.sessions[e.Conn]
 	plain, wait := e.Unaged()
-	if b.heard, b.heardAfter = s, wait; plain.Kind == brokerlink.Close {
+	if e.Kind != brokerlink.Close { // Unlike a Quit, that does not say when its client last spoke.
+		b.heard, b.heardAfter = s, wait
+	}
+	if plain.Kind == brokerlink.Close {
 		e = plain
 	}
 	switch {

@@ -243,7 +243,7 @@ func (b *Broker) forgetAbsentListeners() {
 		b.wakeSessionsOf(l)
 		for _, s := range l.sessions {
 			s.listener, s.HeardAt = nil, l.heardAt
-			b.noteLoss(s, l.goneAt)
+			b.noteLoss(s, b.lossWith(s, l))
 		}
 		b.hurry()
 		return true

@@ -13,6 +13,7 @@ import (
 // untimedAge stands for an outage whose length no calendar has shown.
 const untimedAge = 365 * 24 * time.Hour
 
+// datesRepeats reports whether those moments may be stored.
 func (b *Broker) datesRepeats() bool { return b.facts.View.Version >= brokerlink.RepeatsSince }
 
 // at is the Body's time at a reading of the host's steady clock.
@@ -26,7 +27,7 @@ func (b *Broker) at(steady time.Duration) view.Noted {
 // start may have left the repeats of the one before, which keep their date.
 func (b *Broker) noteLoss(s *session, from view.Noted) {
 	hasWorked := b.until(from)-b.until(s.Since) >= brokerlink.LateAge
-	if b.datesRepeats() && (hasWorked || s.LostAt == view.Noted{} || b.until(from) < b.until(s.LostAt)) {
+	if hasWorked || s.LostAt == (view.Noted{}) || b.until(from) < b.until(s.LostAt) {
 		s.LostAt = from
 	}
 }
@@ -35,23 +36,68 @@ func (b *Broker) noteLoss(s *session, from view.Noted) {
 func (b *Broker) lossOf(s *session) view.Noted {
 	switch {
 	case s.listener.stream == nil:
-		return s.listener.goneAt
+		return b.lossWith(s, s.listener)
 	case b.heard == s:
 		return b.at(b.facts.Now - b.heardAfter)
-	case s.Successor != nil: // Its listener has yet to read it to its end.
-		return s.Since
 	}
-	return b.now()
+	return b.lastSpoke(s)
+}
+
+// lossWith is that moment for a connection that is lost with its listener. The client's own link may have broken
+// sooner, but not by more than the silence after which the listener would have ended the connection.
+func (b *Broker) lossWith(s *session, l *listener) view.Noted {
+	from, pinged := b.lastSpoke(s), l.goneAt
+	if pinged.At -= int64(s.Silence); s.Silence > 0 && b.until(pinged) > b.until(from) {
+		from = pinged
+	}
+	if b.until(l.goneAt) < b.until(from) {
+		return l.goneAt
+	}
+	return from
+}
+
+// lastSpoke is that moment as far as the broker itself has seen, which leaves out the pings that a listener answers.
+func (b *Broker) lastSpoke(s *session) view.Noted {
+	if s.spokeAt != (view.Noted{}) && b.until(s.spokeAt) > b.until(s.Since) {
+		return s.spokeAt
+	}
+	return s.Since
+}
+
+// noteSpoke follows a new message above QoS 0. It costs a lasting session at most one write a second.
+func (b *Broker) noteSpoke(s *session) {
+	if at := b.at(b.facts.Now - b.heardAfter); s.Expiry > 0 && b.until(at)-b.until(b.lastSpoke(s)) >= brokerlink.LateAge {
+		if s.spokeAt = at; b.datesRepeats() {
+			b.touch(s)
+		}
+	}
+}
+
+// recallLoss follows the loading of a session. Before RepeatsSince only the last leader's memory had that moment.
+func (b *Broker) recallLoss(s *session) {
+	if s.Port == nil && s.LostAt == (view.Noted{}) && (!b.datesRepeats() || !s.connected()) {
+		s.LostAt = b.at(b.facts.Now - untimedAge)
+	}
+}
+
+// storeLosses follows the rise to RepeatsSince.
+func (b *Broker) storeLosses() {
+	for _, l := range b.listeners {
+		for _, s := range l.inOrder(func(s *session) bool { return s.LostAt != view.Noted{} }) {
+			b.touchTerms(s)
+		}
+	}
 }
 
 // waitOfRepeat is the age of the message above QoS 0 that is in hand. Repeats come first, so a new one ends them.
 func (b *Broker) waitOfRepeat(s *session, packet uint16) time.Duration {
-	if s.LostAt == (view.Noted{}) {
-		return 0
-	}
 	if s.duplicate != packet {
-		s.LostAt = view.Noted{}
-		b.touchTerms(s)
+		if b.noteSpoke(s); s.LostAt != (view.Noted{}) {
+			s.LostAt = view.Noted{}
+			b.touchTerms(s)
+		}
+	}
+	if s.LostAt == (view.Noted{}) {
 		return 0
 	}
 	earliest, sure := b.facts.View.Clock.Earliest(s.LostAt)

@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // See journal/bugs/broker-outage-keeps-old-command.md.
+
+const expiredRepeat = `client "phone": dropped 1 message from it, the last to "door", because it may have waited longer than its expiry on its way to the broker`
 
 // expectRepeat has the phone send a message again that lasts for 100 s, and expects it to arrive like this.
 func (r *rig) expectRepeat(want ...string) {
@@ -27,6 +30,12 @@ func (c *conn) quit(ago time.Duration) {
 	c.closed = true
 }
 
+// speak has the client's last message answered.
+func (c *conn) speak() {
+	c.publish(message{Topic: "battery", QoS: 1}, "full")
+	c.host.rig.settle()
+}
+
 // goDark ends the term and a host, and elects the next leader after so long.
 func (r *rig) goDark(h *host, span time.Duration) {
 	h.away, r.facts.DownFrom = true, view.Noted{At: r.facts.Time, Epoch: r.facts.View.Plan.Epoch}
@@ -37,8 +46,9 @@ func (r *rig) goDark(h *host, span time.Duration) {
 
 func TestARepeatCountsFromBeforeEveryTimeWithoutALeader(t *testing.T) {
 	r := newRig(t)
-	r.hosts[1].client(lasting("phone"))
+	phone := r.hosts[1].client(lasting("phone"))
 	r.wait(time.Hour)
+	phone.speak()
 	r.goDark(r.hosts[1], 20*time.Second)
 	r.goDark(r.hosts[1], 10*time.Second)
 	r.expectRepeat("door=unlock q0 for 70s")
@@ -52,7 +62,7 @@ func TestARepeatAfterAnUntimedOutageCountsAsOld(t *testing.T) {
 	r.facts.View.Clock.Outages = []view.Outage{{Before: 2}}
 	r.startCold()
 	r.expectRepeat()
-	r.expectReports(`client "phone": dropped 1 message from it, the last to "door", because it may have waited longer than its expiry on its way to the broker`)
+	r.expectReports(expiredRepeat)
 }
 
 func TestARepeatCountsTheWaitOfItsLastConnectionsEnd(t *testing.T) {
@@ -74,4 +84,57 @@ func TestAConnectionThatFailsAtOnceDoesNotRenewARepeat(t *testing.T) {
 	r.wait(30 * time.Second)
 	r.client(lasting("phone")).quit(0)
 	r.expectRepeat("door=unlock q0 for 70s")
+}
+
+// The phone's link may have broken at any time in its silence.
+func TestARepeatCountsFromBeforeItsHostWasLost(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, at version.Number) {
+		r := newRig(t)
+		r.facts.View.Version = at
+		phone := r.hosts[1].client(lasting("phone"))
+		r.wait(time.Hour)
+		phone.speak()
+		r.wait(20 * time.Second)
+		r.hosts[1].away = true
+		r.hosts[1].cut()
+		r.wait(10 * time.Second)
+		r.expectRepeat("door=unlock q0 for 70s")
+	})
+}
+
+func TestARepeatIsNoOlderThanItsClientsKeepAliveAllows(t *testing.T) {
+	r, phone := newRig(t), lasting("phone")
+	phone.Silence = 20 * time.Second
+	r.hosts[1].client(phone)
+	r.wait(time.Hour)
+	r.goDark(r.hosts[1], 10*time.Second)
+	r.expectRepeat("door=unlock q0 for 70s")
+}
+
+// closeAtVersion5 ends a connection 30 s after its last message.
+func closeAtVersion5(t *testing.T) *rig {
+	r := newRig(t)
+	r.facts.View.Version = 5
+	phone := r.client(lasting("phone"))
+	r.wait(time.Hour)
+	phone.speak()
+	r.wait(30 * time.Second)
+	phone.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
+	phone.closed = true
+	r.settle()
+	return r
+}
+
+func TestARepeatAtVersion5CountsFromItsClientsLastMessage(t *testing.T) {
+	closeAtVersion5(t).expectRepeat("door=unlock q0 for 70s")
+}
+
+func TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld(t *testing.T) {
+	atEachVersion(t, func(t *testing.T, at version.Number) {
+		r := closeAtVersion5(t)
+		r.facts.View.Version = at
+		r.elect()
+		r.expectRepeat()
+		r.expectReports(expiredRepeat)
+	})
 }

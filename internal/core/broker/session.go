@@ -85,6 +85,8 @@ type progress struct {
 	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
 	dropped, unreported uint64
 	cause               string
+	// spokeAt is when the client last sent a new message above QoS 0, or up to a second before that.
+	spokeAt view.Noted
 }
 
 type session struct {
@@ -194,6 +196,7 @@ func (b *Broker) loadSessions() {
 		if s.LeftGroup {
 			b.leavers = append(b.leavers, s)
 		}
+		b.recallLoss(s)
 		b.inherit(s)
 		b.noteWill(s)
 		b.greetNewcomer(s)
@@ -233,19 +236,23 @@ func (b *Broker) touchTerms(s *session) {
 func (b *Broker) storeSession(s *session) {
 	var terms, progress []byte
 	if !s.deleted {
-		progress = s.encode(make([]byte, 0, 256))
+		progress = s.encode(make([]byte, 0, 256), b.datesRepeats())
 	}
 	b.store.note(progressTable, numberKey(s.id), progress)
 	if s.termsChanged {
 		if !s.deleted {
-			terms = wire.MustJSON(&s.terms)
+			stored := s.terms
+			if !b.datesRepeats() {
+				stored.LostAt = view.Noted{}
+			}
+			terms = wire.MustJSON(&stored)
 		}
 		b.store.replace(sessionTable, numberKey(s.id), terms)
 	}
 	s.isChanged, s.termsChanged = false, false
 }
 
-func (p *progress) encode(data []byte) []byte {
+func (p *progress) encode(data []byte, dated bool) []byte {
 	data = p.flight.appendPlace(p.waiting.appendPlace(data))
 	data = wire.AppendBytes(wire.AppendUints(data, p.landed, p.dropped, p.unreported), p.replayFrom)
 	data = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(data, p.cause), p.stages), uint64(len(p.unreleased)))
@@ -255,6 +262,9 @@ func (p *progress) encode(data []byte) []byte {
 	data = wire.AppendUints(data, uint64(len(p.stragglers)))
 	for _, g := range p.stragglers {
 		data = wire.AppendUints(data, uint64(g.packet), g.place)
+	}
+	if dated && p.spokeAt != (view.Noted{}) {
+		data = wire.AppendUints(wire.AppendInt(data, p.spokeAt.At), p.spokeAt.Epoch)
 	}
 	return data
 }
@@ -270,6 +280,9 @@ func (p *progress) decode(data []byte) error {
 	}
 	for range r.Count() {
 		p.stragglers = append(p.stragglers, straggler{uint16(r.Uint()), r.Uint()})
+	}
+	if r.More() {
+		p.spokeAt = view.Noted{At: r.Int(), Epoch: r.Uint()}
 	}
 	if len(p.stages) != p.flight.count {
 		r.Fail()

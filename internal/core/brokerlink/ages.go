@@ -14,7 +14,7 @@ const (
 	StaleAge = 65 * time.Second
 )
 
-// RepeatsSince is the first version in which a message that is sent again has an age.
+// RepeatsSince is the first version that stores and sends what dates a message which is sent again.
 const RepeatsSince = 6
 
 // ageStep lets messages of about the same age be stored together.

@@ -24,7 +24,7 @@ const (
 	Written                          // a varint: the Weight of deliveries that the socket has taken
 	Ping                             // a PINGREQ that follows events which are not saved yet
 	Seed                             // a Message to retain for the owner, unless its topic has one
-	Duplicate                        // the next Publish has the DUP flag; since version 5, and at QoS 1 since RepeatsSince
+	Duplicate                        // the next Publish has the DUP flag; since version 5
 	Belated                          // a Late that has waited for over StaleAge, and whose client has gone; since version 5
 	Late                             // a varint and a Message, which has waited so many milliseconds at its host; since version 5
 	Quit                             // a varint and a Farewell: a Close whose client had nothing unanswered so many milliseconds ago; since RepeatsSince
@@ -76,6 +76,8 @@ type Hello struct {
 	Expiry uint32 `json:"expiry,omitempty"`
 	// ReceiveMaximum bounds the unacknowledged deliveries, unless it is 0.
 	ReceiveMaximum uint16 `json:"receive_maximum,omitempty"`
+	// Silence, unless it is 0, is how long the listener lets the client send nothing.
+	Silence time.Duration `json:"silence,omitempty" since:"6"`
 	// Version5 is set if the client can be given a reason for a refusal, and is told of MaxUnreleased.
 	Version5 bool `json:"version5,omitempty"`
 	// Will is an encoded Message.

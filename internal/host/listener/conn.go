@@ -40,7 +40,7 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
-	// datesRepeats is set if the broker wants to know of those at QoS 1 too, and how old they may be.
+	// datesRepeats is set if the broker may be told how old those can be.
 	datesRepeats bool
 	// log is told of a panic in reading or writing, which ends only this connection.
 	log shield.Log

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -28,10 +27,7 @@ func (a *mqttAudit) begin() {
 // clock takes for an era the latest start of the Body's steady time that any host knows of.
 func (a *mqttAudit) clock() (now time.Duration, era uint64) {
 	for _, m := range filter(a.machines, (*machine).serves) {
-		v := m.process.member.View()
-		if era = max(era, v.Clock.Term); v.Version < brokerlink.RepeatsSince {
-			return a.now, 0
-		}
+		era = max(era, m.process.member.View().Clock.Term)
 	}
 	return a.now, era
 }

@@ -1,0 +1,28 @@
+package listener
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+// See journal/bugs/broker-outage-keeps-old-command.md.
+func TestARepeatAtQoS1IsMarkedAtEachVersion(t *testing.T) {
+	const mark, publish = brokerlink.Duplicate, brokerlink.Publish
+	for dates, want := range map[bool][]any{true: {mark, 7, publish, 7}, false: {mark, 7, publish, 7, mark, 0}} {
+		c := &conn{datesRepeats: dates, lapse: lapse{countedAt: nonblock.Uptime()}}
+		var got []any
+		pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1, Dup: true}, PacketID: 7, TopicName: "door"}
+		err := c.takePublish(&pk, func(kind brokerlink.EventKind, packet uint16, _ []byte) error {
+			got = append(got, kind, packet)
+			return nil
+		})
+		if err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+			t.Errorf("the broker was sent %v (%v), want %v", got, err, want)
+		}
+	}
+}
