@@ -36,6 +36,8 @@ type Question struct {
 	Program  ident.Hash `json:"program,omitzero"`
 	// Lineage asks what has become of a kept program's components.
 	Lineage ident.Hash `json:"lineage,omitzero"`
+	// Bookmarks asks for those of some sources.
+	Bookmarks []string `json:"bookmarks,omitempty" since:"6"`
 	// Stream asks for the identity of a stream.
 	Stream *graph.StreamName `json:"stream,omitempty"`
 	// Reliance asks what depends on single members, which only the leader knows.
@@ -82,6 +84,8 @@ type Answer struct {
 	Reliance    *Reliance                 `json:"reliance,omitempty"`
 	// Program is a shape.Program in JSON, or is empty if it is not kept.
 	Program []byte `json:"program,omitempty"`
+	// Bookmarks is by component name.
+	Bookmarks map[string]string `json:"bookmarks,omitempty" since:"6"`
 	// Stream is 0 if there is none of that name.
 	Stream uint64 `json:"stream,omitempty"`
 	// Reader and Reused are those of that stream's judge.Flow, if clients may read it.
@@ -139,6 +143,7 @@ func (q Question) run(saved *ledger.Ledger) (answer *Answer, err error) {
 	if !q.Lineage.IsZero() {
 		answer.Lineage, answer.LookedAt = saved.LineageOf(q.Lineage), saved.Graph.Hash
 	}
+	answer.Bookmarks = bookmarksOf(saved, q.Bookmarks)
 	if q.Stream != nil {
 		if stream := q.Stream.In(saved.Graph); stream != graph.None {
 			flow := &saved.Flows[stream]
@@ -155,6 +160,16 @@ func (q Question) run(saved *ledger.Ledger) (answer *Answer, err error) {
 		answer.Changes, err = preview.Changes(saved, q.Preview)
 	}
 	return answer, err
+}
+
+func bookmarksOf(saved *ledger.Ledger, names []string) map[string]string {
+	marks := map[string]string{}
+	for _, name := range names {
+		if c, known := saved.Graph.Index(name); known {
+			marks[name] = saved.Accounts[c].Bookmark
+		}
+	}
+	return marks
 }
 
 func (q Question) askBroker(saved *ledger.Ledger, answer *Answer) (err error) {

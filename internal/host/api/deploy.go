@@ -174,6 +174,13 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 			return &next, err
 		}
 	}
+	if names := from.Changers(&next); len(names) > 0 {
+		answer, err := access.Ask(r.Context(), r.Body, body.Question{Bookmarks: names, Current: true})
+		if err != nil {
+			return nil, err
+		}
+		from.Bookmarks = answer.Bookmarks
+	}
 	if err := s.intakes.Programs.Acquire(r.Context(), 1); err != nil {
 		return nil, err
 	}

@@ -33,6 +33,8 @@ type Deployed struct {
 	Instances  []component.Instance
 	// Since, if it is known, is what has become of the program that a rollback goes back to.
 	Since *shape.Lineage
+	// Bookmarks has those of the Changers, if they are known.
+	Bookmarks map[string]string
 }
 
 // Edit works out what becomes of saved state when next replaces the deployed program. Going back to
@@ -87,7 +89,11 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
 			state.Reworded, state.Readdressed = e.reworded()
-			edit.Leftovers = slices.Concat(edit.Leftovers, e.gaps(), e.disclosures(state))
+			gaps := e.gaps(from.Bookmarks[e.before.Name])
+			if len(gaps) > 0 && e.before.Config == e.after.Config { // The note starts it anew.
+				state.Note = cmp.Or(state.Note, "an earlier edit takes effect")
+			}
+			edit.Leftovers = slices.Concat(edit.Leftovers, gaps, e.disclosures(state))
 			renamed := next.Language >= pairsHandedSince && after.Variables() != nil && !slices.Equal(variableNames(e.before), variableNames(after))
 			if renamed || !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
 				state.Starts = e.built().startsInJSON()
@@ -261,19 +267,31 @@ func (e editor) hears() bool {
 // gapsSince is the first language whose Bodies all know shape.Edit.Leftovers.
 const gapsSince = 6
 
-// gaps has what an edited source says that it would miss while it changes over. A Body that cannot ask about that refuses it.
-func (e editor) gaps() []shape.Leftover {
-	type changer interface {
-		GapAfter(before component.Source) (risk, remedy string)
+// changer is a source that can miss something while it changes over.
+type changer interface {
+	GapAfter(before component.Source, bookmark string) (risk, remedy string)
+}
+
+// Changers names the sources whose Bookmarks the deploy of a program reads.
+func (from Deployed) Changers(next *shape.Program) (names []string) {
+	for c, instance := range from.Instances {
+		if _, is := instance.Source.(changer); is && next.Language >= gapsSince {
+			names = append(names, from.Components[c].Name)
+		}
 	}
-	if _, tells := e.running.Source.(changer); !tells || e.before.Config == e.after.Config {
-		return nil
+	return names
+}
+
+// gaps has what such a source says that it would miss. A Body that cannot ask about that refuses it.
+func (e editor) gaps(bookmark string) []shape.Leftover {
+	edited, tells := e.running.Source.(changer)
+	if tells && e.before.Config != e.after.Config {
+		edited, tells = e.built().instance.Source.(changer)
 	}
-	edited, tells := e.built().instance.Source.(changer)
 	if !tells {
 		return nil
 	}
-	risk, remedy := edited.GapAfter(e.running.Source)
+	risk, remedy := edited.GapAfter(e.running.Source, bookmark)
 	if risk == "" {
 		return nil
 	}

@@ -140,7 +140,7 @@ func (c *connection) serve() error {
 		case <-c.quiet.C:
 			err = c.checkEnd()
 		case c.session.Sighted = <-c.sightings:
-			err = c.remember(c.filters)
+			err = c.remember(c.subscribed)
 		case <-fetch.C:
 			if c.fetchRetained() == nil {
 				err = c.stopIgnoring()
@@ -253,7 +253,7 @@ func (c *connection) admit(received *mqttclient.Message) (a admission, taken boo
 		m = device.Message{Notice: new(versionMessage), Packet: m.Packet, Duplicate: m.Duplicate}
 	case countMatches(c.doubling, received.Topic) > 1 && (c.flagged || !received.Retain):
 		m = aside(doubledMessage, m)
-	case !c.sortRetained(&m):
+	case !c.sortRetained(&m), !wanted && matches(c.subscribed, received.Topic):
 		m = aside(copiedMessage, m)
 	case !wanted:
 		m = aside(strayMessage, m)

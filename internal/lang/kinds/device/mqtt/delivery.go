@@ -43,11 +43,13 @@ const (
 	// These are for a broker whose drops are not numbered.
 	acksConfirmed = "acknowledgements confirmed"
 	queueEmptied  = "queue emptied"
+	// An unconfirmed edit has the filter that the session keeps meanwhile.
+	editUnconfirmed = "edit unconfirmed"
 	// A doubled message matched two overlapping filters of an earlier release, and may be a copy.
 	doubledMessage = "doubled message"
 	// A stray message has a topic that an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
-	// A copied message is a retained one that the broker has already sent, for another subscription.
+	// A copied message is a retained one that the broker has already sent, for another subscription. Or only such a kept filter matches it.
 	copiedMessage = "copied message"
 	// An overtaken message is a retained one whose topic has had a newer message.
 	overtakenMessage = "overtaken message"
@@ -85,6 +87,8 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		ctx.Delete("settled")
 		ctx.Store("numbered", value.Int(1))
 		ctx.Store("waited", value.Int(waitedBit)) // until the version comes, which is queued behind the rest
+	case editUnconfirmed:
+		reportUnconfirmed(ctx, m)
 	case versionAsked:
 		ctx.Store("asked", value.Int(load(ctx, "asked")+1))
 	case uptimeMessage:

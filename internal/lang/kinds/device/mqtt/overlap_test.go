@@ -115,6 +115,34 @@ func TestOnlyAnEditBetweenOverlappingTopicsListsAGap(t *testing.T) {
 	}
 }
 
+// A host of 3b4e5495 deploys such edits without a question. See journal/bugs/mqtt-edit-doubles-at-old-broker.md.
+func TestAnEditThatNobodyConfirmedKeepsTheEarlierTopic(t *testing.T) {
+	t.Parallel()
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, `"b/+"`)
+		s.Stop()
+		s = s.EditedAt(5, intInput, url, `"a", "+/c", "e"`).Start()
+		saveUntilMarked(s, `"e"`)
+		broker.Publish("b/d", "100", false) // The program no longer reads that.
+		broker.Publish("b/c", "1", false)
+		s.SaveUntil("1")
+		const report = `error: the input hears only what its earlier topic "b/+" matches, since replacing that can miss messages; ` +
+			"finish the upgrade and deploy the program again, which asks about that"
+		if rig.Equal(t, s.Emitted, "0", report, "1"); s.HasMissed(editGap) {
+			t.Fatal("the topic was replaced")
+		}
+		s.Stop()
+
+		s = s.Edited(intInput, url, `"a", "+/c", "e"`).Start()
+		broker.Publish("d/c", "2", true)
+		s.SaveUntil("2")
+		saveUntilMarked(s, `"+/c"`)
+		if rig.Equal(t, s.Emitted, "0", report, "1", "2"); !s.HasMissed(editGap) {
+			t.Error("the gap is not listed")
+		}
+	}, "allow_duplicate_messages true")
+}
+
 // See journal/bugs/mqtt-drop-overlap.md.
 func TestADropShowsJustAfterAnOverlappingFilterIsTakenOut(t *testing.T) {
 	t.Parallel()

@@ -91,7 +91,7 @@ func (c *connection) stopIgnoring() error {
 		return err
 	}
 	c.session.Ignored = nil
-	return c.remember(c.filters)
+	return c.remember(c.subscribed)
 }
 
 // fetch is one reading of a broker's retained messages.

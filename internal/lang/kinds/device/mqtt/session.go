@@ -81,6 +81,9 @@ func (l *listening) resume() (*connection, error) {
 	if l.session.Keeper != "" && l.session.Keeper != l.site.Body() {
 		l.tell(sessionInherited)
 	}
+	if err := l.chooseSubscriptions(); err != nil {
+		return nil, err
+	}
 	if err := l.tellOfBroker(); err != nil {
 		return nil, err
 	}
@@ -107,7 +110,7 @@ func (l *listening) tellOfBroker() error {
 		l.tell(dropsUnnumbered)
 		return nil
 	}
-	filters := strings.Join(l.filters, "\x00")
+	filters := strings.Join(l.subscribed, "\x00")
 	if l.numbered {
 		l.offer(l.reader.Stamped(noticeOf(dropsNumbered, filters)), nil)
 		return nil
@@ -117,7 +120,7 @@ func (l *listening) tellOfBroker() error {
 }
 
 func (l *listening) beginSession() {
-	l.session = session{Name: rand.Text(), Founder: l.site.Body()}
+	l.session, l.subscribed = session{Name: rand.Text(), Founder: l.site.Body()}, l.filters
 	l.tell(sessionBegun)
 }
 

@@ -31,14 +31,14 @@ func (c *connection) subscribe() error {
 
 // change follows any edit of the filters. One that a new filter overlaps goes first, and the rest go last.
 func (c *connection) change() error {
-	added, dropped := without(c.filters, c.session.Filters), without(c.session.Filters, c.filters)
-	replaced := replacedBy(c.filters, c.session.Filters)
-	if len(replaced) > 0 {
+	added, dropped := without(c.subscribed, c.session.Filters), without(c.session.Filters, c.subscribed)
+	replaced := c.session.replaced(c.subscribed)
+	if len(replacedBy(c.subscribed, c.session.Filters)) > 0 {
 		if err := c.marks.MayHaveMissed(c.ctx, mayMissEdit); err != nil {
 			return err
 		}
 	}
-	first := slices.Concat(added, without(c.filters, added))
+	first := slices.Concat(added, without(c.subscribed, added))
 	if c.session.Options == plain {
 		if c.client.Resumed {
 			first = added // Renewing the others would bring retained messages ahead of the queue.
@@ -63,7 +63,7 @@ func (c *connection) change() error {
 		return err
 	}
 	c.session.Former, c.session.Doubling = c.session.Former[max(0, len(c.session.Former)-maxFormer):], nil
-	return c.remember(c.filters)
+	return c.remember(c.subscribed)
 }
 
 // swap ends some subscriptions, and then subscribes to filters, or renews them.
@@ -84,10 +84,10 @@ func (c *connection) swap(ended, filters []string) error {
 func (c *connection) replay() error {
 	if c.client.Resumed {
 		c.session.Replaying = true
-		if err := c.remember(c.filters); err != nil {
+		if err := c.remember(c.subscribed); err != nil {
 			return err
 		}
-		if err := c.swap(nil, c.filters); err != nil {
+		if err := c.swap(nil, c.subscribed); err != nil {
 			return err
 		}
 	}
@@ -98,7 +98,7 @@ func (c *connection) replay() error {
 		return err
 	}
 	c.session.Replaying, c.hasReplayed = false, true
-	return c.remember(c.filters)
+	return c.remember(c.subscribed)
 }
 
 // turnLive replaces plain subscriptions by live ones. Mosquitto 2.0 keeps a subscription's options when it
@@ -108,12 +108,12 @@ func (c *connection) turnLive() error {
 		return err
 	}
 	c.setOptions(turning)
-	if err := c.remember(c.filters); err != nil {
+	if err := c.remember(c.subscribed); err != nil {
 		return err
 	}
-	if err := c.swap(c.filters, c.filters); err != nil {
+	if err := c.swap(c.subscribed, c.subscribed); err != nil {
 		return err
 	}
 	c.session.Options = live
-	return c.remember(c.filters)
+	return c.remember(c.subscribed)
 }

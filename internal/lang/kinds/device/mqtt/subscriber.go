@@ -32,6 +32,8 @@ type subscriber struct {
 	// retained says which retained messages count: "changed", "first", "ignore" or "always".
 	retained string
 	reader   *device.Reader
+	// isConfirmed is set if the deploy has asked about any gap that its filters leave.
+	isConfirmed bool
 }
 
 func BuildIn(b component.Builder) component.Processor {
@@ -39,7 +41,7 @@ func BuildIn(b component.Builder) component.Processor {
 		return buildOwnIn(b)
 	}
 	s := &subscriber{broker: newBroker(b), retained: device.Choice(b, "retained", "changed", "changed", "first", "ignore", "always")}
-	s.filters = filtersOf(b)
+	s.filters, s.isConfirmed = filtersOf(b), b.Language() >= askedSince
 	s.checkFilters(b)
 	b.State(value.IntType)
 	s.reader = device.NewReader(b, component.Var{Name: "topic", Type: value.StringType})
@@ -80,20 +82,6 @@ func (s *subscriber) checkFilters(b component.Builder) {
 	}
 }
 
-// GapAfter describes what an edit between overlapping topics would miss.
-func (s *subscriber) GapAfter(before component.Source) (risk, remedy string) {
-	old, is := before.(*subscriber)
-	if !is {
-		return "", ""
-	}
-	replaced := replacedBy(s.filters, old.filters)
-	if len(replaced) == 0 {
-		return "", ""
-	}
-	return fmt.Sprintf("any message that its broker takes in the moment when a topic that overlaps %.200q replaces it", replaced[0]),
-		"deploy while such topics are quiet"
-}
-
 // HearsAllOf reports whether an edit has left the input its broker and its topics.
 func (s *subscriber) HearsAllOf(before component.Source) bool {
 	old, is := before.(*subscriber)
@@ -122,6 +110,8 @@ type listening struct {
 	// session is what the broker has for the input, and bookmark is the text under which it was last saved.
 	session  session
 	bookmark string
+	// subscribed are the filters that the session is to have.
+	subscribed []string
 	// numbered is set if the broker's drops show as gaps in its packet numbers.
 	numbered bool
 	// isFirstRun is set if the input had no session before. sightings has the next Sighted of the bookmark.
@@ -143,6 +133,7 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 	if err != nil {
 		return err
 	}
+	l.tellOfUnconfirmed()
 	watchUptime := sync.OnceFunc(func() { go l.watchUptime(l.session.Sighted) })
 	for {
 		if err = c.begin(); err == nil {

@@ -238,7 +238,12 @@ func (r *Rig) Delete(key string) { delete(r.State, key) }
 
 // Edited returns the rig that follows r after a deploy.
 func (r *Rig) Edited(block string, args ...any) *Rig {
-	next := New(r.T, block, args...)
+	return r.EditedAt(version.Newest, block, args...)
+}
+
+// EditedAt is Edited for a deploy in some language.
+func (r *Rig) EditedAt(language version.Number, block string, args ...any) *Rig {
+	next := build(r.T, language, nil, fmt.Sprintf(block, args...))
 	next.State, next.Emitted, next.Handed, next.Folder = r.State, r.Emitted, r.Handed, r.Folder
 	return next
 }
