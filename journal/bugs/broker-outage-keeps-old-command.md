@@ -108,8 +108,37 @@ If every member of an idle Body crashes, the repeat counts from its last write. 
 
 A clean session's client may repeat nothing, and the broker keeps nothing by which to date it if it does.
 
-**Still open.** If a client's link breaks and its host is then lost before it notices, the repeat counts from that loss. A host could tell the leader of clients that have fallen silent, and does not.
-`TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAge` is marked to fail. In a Body at version 5 every repeat counts as new.
+### A broken link and then a lost host
+
+If a client's link broke and its host was lost before it noticed, the repeat counted from that loss. Only the host had seen the client's pings.
+
+**Fix.** The broker goes by what it knows itself. The client was there at its last new message above QoS 0, whose time the session now stores, at most once a second and in a step that is made anyway.
+It was also there one and a half keep-alives before the host was lost, or the host would have ended the connection. The later of the two counts.
+
+| Option | Why not, on paper |
+|---|---|
+| The host tells the leader of each client that falls silent | It is exact, but costs an idle home two writes for every ping. |
+| The host tells the leader, which only remembers it | The lost host is often the leader. |
+| The last message alone | A phone that had only pinged all day would have a fresh repeat count as a day old. |
+
+**Cost.** A command that a failover interrupts counts as up to one and a half keep-alives old, if its client had been quiet. With a shorter `expiry` it is dropped, and reported.
+An exact record would spare only those whose last ping was within the `expiry`.
+
+**Tests.** `TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAge`, `TestARepeatCountsFromBeforeItsHostWasLost` and `TestARepeatIsNoOlderThanItsClientsKeepAliveAllows` failed before.
+`TestARepeatCountsFromBeforeEveryTimeWithoutALeader` had asserted the bug: its phone was silent for an hour, and its repeat was to count from the outage. That phone now speaks just before.
+
+### At version 5
+
+Every repeat counted as new, since none of those dates may be stored or sent.
+
+**Fix.** The leader keeps the last message's time in memory, and a repeat that only an earlier leader could date counts as a year old. The host marks a repeat at QoS 1 with the event that version 5 has for QoS 2.
+It then takes the mark back, which a leader of `3b4e5495` would keep for a later message. The simulator's checker of ages now runs at version 5 too.
+
+**Cost.** Until the version rises, a repeat after an election outlasts any expiry, and is reported.
+
+**Tests.** `TestARepeatAtVersion5CountsFromItsClientsLastMessage` and `TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld` failed before. `TestARepeatAmidAnUpgradeKeepsItsAge` runs beside a host of the release.
+
+A host that still runs `3b4e5495` drops the mark, and such a leader dates no repeat. Only their upgrade mends that.
 
 ## Credit, histories and memory
 

@@ -86,4 +86,21 @@ Only the leader's memory had the sum. The next leader began again at the deploy'
 **Test.** `TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered` failed before. On three real hosts with 40,000 messages, the leader was killed 50 to 300 ms after the deploy.
 Before the fix, each of six runs had 828 to 8,425 wrong values. With it, none of six had any. A kill straight after the deploy showed nothing on that machine, with or without the fix.
 
-**What is left.** Nothing new may be stored at version 5, so the bug stays until the version has risen. The test is marked to fail there.
+### At version 5
+
+That time was a new field, so the bug stayed until the version had risen.
+
+**Fix.** An input is a session, and two fields of every session were of no use to it. One now has that time, and the other the count of its inbox at that moment. `3b4e5495` keeps both and reads neither, so every version stores the same, and the new field is gone.
+
+A leader of `3b4e5495` updates neither, which shows in the count. Each message that is not counted has taken at most one turn, so its successor skips that many, though never past the present.
+
+| Option | Why not, on paper |
+|---|---|
+| Always skipping a turn for each message that the inputs have ever had | It stores nothing, but after a billion messages every new leader would date a queue up to 8 s late. |
+| Changing the arrival of the queue's first item | A page of a queue may be written only once. |
+| Reading the last time from the program | A value that has gone on keeps its time only in places, such as the state of a `delay`. |
+
+**Cost.** After a leader of `3b4e5495`, what waits can be dated late, by 8 ms for each million messages that its inputs have had. That leader has kept nothing better.
+If it is the successor, it goes back in time as it always did.
+
+**Tests.** `TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered` at version 5 and `TestALeaderAfterOneOfTheEarlierReleaseDoesSoToo` failed before. Neither runs the released binary.
