@@ -18,11 +18,16 @@ import (
 func TestALoopThatMultipliesItsMessagesStopsNearItsBound(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
+	expectNearItsBound(t, startLoop(t, multiplyingLoop(""), "t0/0", 2000))
+}
+
+// startLoop sets a loop going with one message of so many bytes. The limit is 1 MiB, so the manual's bound is 4 MiB.
+func startLoop(t *testing.T, program, topic string, size int) *BrokerHost {
 	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir) // So the manual's bound is 4 MiB.
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", multiplyingLoop("")))
-	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("t0/0", strings.Repeat("x", 2000), false)
-	expectNearItsBound(t, h)
+	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
+	ConnectWire(t, h.Addr, &packets.Connect{}).Publish(topic, strings.Repeat("x", size), false)
+	return h
 }
 
 func TestSuchALoopStopsNearItsBoundIfItBeginsInAFullBody(t *testing.T) {
@@ -97,14 +102,11 @@ func raiseOnReport(t *testing.T, h *BrokerHost) {
 func TestAWaitThatSoonFollowsAnotherIsReportedToo(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
 	program := "merge \"both\" { from = [one, other] }\nmqtt_out \"out\" {\n from = both\n topic = \"loop\"\n}\n"
 	for _, name := range []string{"one", "other"} {
 		program += fmt.Sprintf("mqtt_in %q {\n topic = \"loop\"\n payload = string\n}\n", name)
 	}
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
-	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("loop", strings.Repeat("x", 8000), false)
+	h := startLoop(t, program, "loop", 8000)
 	reports := Start(t, "recv", "errors", "--dir", h.Dir)
 	for range 2 {
 		if report := reports.Line(); !strings.Contains(report, atCeiling) {

@@ -32,6 +32,22 @@ func answering(name, topic string, times int) string {
 		`, name, topic, strings.Repeat("${value}", times))
 }
 
+// fillWithReadings has readings wait for a display, lowers the limit, and then offers one. The lamp hears its filter meanwhile.
+func fillWithReadings(t *testing.T, program, filter, limit string, count int, reading func(n int) (topic, payload string)) (h *BrokerHost, lamp *WireClient) {
+	h = OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program))
+	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
+	lamp.Subscribe(filter, 1)
+	for n := range count {
+		topic, payload := reading(n)
+		sensor.Publish(topic, payload, false)
+	}
+	Succeed(t, "set", "limit", limit, "--dir", h.Dir)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	return h, lamp
+}
+
 // journal/bugs/broker-output-waits-for-itself.md
 func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 	testkit.Long(t)
@@ -49,22 +65,15 @@ func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			routes := load.routes
-			h := OpenBrokerHosts(t, 1)[0]
-			Succeed(t, "offer", "storage", "--dir", h.Dir)
 			var program strings.Builder
 			for _, r := range routes {
 				program.WriteString(answering(r[0], r[1], load.times))
 			}
-			Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program.String()))
-			lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
-			lamp.Subscribe("+/lamp", 1)
 			const count = 600
 			reading := "reading " + strings.Repeat("x", 8000)
-			for n := range count {
-				sensor.Publish(routes[n%len(routes)][0]+"/hall", reading, false)
-			}
-			Succeed(t, "set", "limit", "4MiB", "--dir", h.Dir)
-			Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+			h, lamp := fillWithReadings(t, program.String(), "+/lamp", "4MiB", count, func(n int) (string, string) {
+				return routes[n%len(routes)][0] + "/hall", reading
+			})
 			if load.outgrows {
 				raiseOnReport(t, h)
 			}
@@ -119,26 +128,18 @@ func TestALoopThatEndsByItselfPastTheCeilingWaitsAndLosesNothing(t *testing.T) {
 
 // endLoop has readings grow so many times at each of two topics.
 func endLoop(t *testing.T, first, second int, outgrows bool) {
-	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "offer", "storage", "--dir", h.Dir)
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", answering("home", "mid", first)+`mqtt_in "mid" {
+	program := answering("home", "mid", first) + `mqtt_in "mid" {
 		  topic   = "mid"
 		  payload = string
 		}
 		mqtt_out "lamp" {
 		  from    = mid
 		  topic   = "home/lamp"
-		  payload = "`+strings.Repeat("${value}", second)+`"
-		}`))
-	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
-	lamp.Subscribe("home/lamp", 1)
+		  payload = "` + strings.Repeat("${value}", second) + `"
+		}`
 	const count = 600
 	reading := func(n int) string { return fmt.Sprintf("reading %4000d", n) }
-	for n := range count {
-		sensor.Publish("home/hall", reading(n), false)
-	}
-	Succeed(t, "set", "limit", "2MiB", "--dir", h.Dir)
-	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	h, lamp := fillWithReadings(t, program, "home/lamp", "2MiB", count, func(n int) (string, string) { return "home/hall", reading(n) })
 	if outgrows {
 		raiseOnReport(t, h)
 	}
@@ -157,14 +158,11 @@ func endLoop(t *testing.T, first, second int, outgrows bool) {
 func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
 	program := "mqtt_in \"in\" {\n topic = \"loop\"\n payload = string\n}\n"
 	for _, name := range []string{"one", "other"} {
 		program += fmt.Sprintf("mqtt_out %q {\n from = in\n topic = \"loop\"\n}\n", name)
 	}
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
-	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("loop", strings.Repeat("x", 8000), false)
+	h := startLoop(t, program, "loop", 8000)
 	settled := func() (stored int64) {
 		for before := int64(-1); stored != before; {
 			time.Sleep(time.Second)
@@ -259,19 +257,10 @@ func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
 // See journal/bugs/slow-host-stalls-a-loop.md.
 func TestAnswersThatComeBackDoNotPileUpBehindTheirReadings(t *testing.T) {
 	t.Parallel()
-	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "offer", "storage", "--dir", h.Dir)
 	program := strings.Replace(answering("home", "home/lamp", 6), "payload = string", "payload = string\nneeds = [\"display\"]", 1)
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program))
-	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
-	lamp.Subscribe("home/lamp", 1)
 	const count = 200
 	reading := func(n int) string { return fmt.Sprintf("reading %8000d", n) }
-	for n := range count {
-		sensor.Publish("home/hall", reading(n), false)
-	}
-	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
-	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	_, lamp := fillWithReadings(t, program, "home/lamp", "1MiB", count, func(n int) (string, string) { return "home/hall", reading(n) })
 	for n := range count {
 		lamp.Expect("home/lamp", strings.Repeat(strings.ToUpper(reading(n)), 6))
 	}

@@ -19,11 +19,7 @@ import (
 func TestACommandsWaitForALeaderCountsTowardsItsExpiry(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := OpenBrokerHosts(t, 3)
-	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
-	AwaitWhole(t, hosts)
-	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
-	lock.Subscribe("lock", 0)
+	hosts, lock, phone := doorOfThreeHosts(t, expiringLock, 2, &packets.Connect{})
 	hosts[0].Signal(syscall.SIGSTOP)
 	hosts[1].Signal(syscall.SIGSTOP)
 	time.Sleep(3 * time.Second) // If the third host led, it has resigned by now.
@@ -45,6 +41,16 @@ const expiringLock = `mqtt_in "phone" {
 	  topic  = "lock"
 	  expiry = "5s"
 	}`
+
+// doorOfThreeHosts connects the lock to one host, and the phone to the last.
+func doorOfThreeHosts(t *testing.T, program string, lockAt int, hello *packets.Connect) (hosts []*BrokerHost, lock, phone *WireClient) {
+	hosts = OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", program))
+	AwaitWhole(t, hosts)
+	lock, phone = ConnectWire(t, hosts[lockAt].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, hello)
+	lock.Subscribe("lock", 0)
+	return hosts, lock, phone
+}
 
 // unlockAtAPausedHost has a command wait past its expiry. The phone sends these packets just before the host wakes.
 func unlockAtAPausedHost(t *testing.T, later ...packets.Packet) {
@@ -81,11 +87,7 @@ func TestALaterPacketDoesNotMakeAnUnreadCommandNew(t *testing.T) {
 func TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := OpenBrokerHosts(t, 3)
-	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
-	AwaitWhole(t, hosts)
-	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
-	lock.Subscribe("lock", 0)
+	hosts, lock, phone := doorOfThreeHosts(t, expiringLock, 2, &packets.Connect{})
 	hosts[0].Kill()
 	hosts[1].Kill()
 	for range 2 {
@@ -106,11 +108,7 @@ func TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread(t *te
 func TestAFreshCommandBehindAnOldOneThatLiesUnreadIsCarriedOut(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := OpenBrokerHosts(t, 3)
-	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
-	AwaitWhole(t, hosts)
-	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
-	lock.Subscribe("lock", 0)
+	hosts, lock, phone := doorOfThreeHosts(t, expiringLock, 2, &packets.Connect{})
 	hosts[0].Signal(syscall.SIGSTOP)
 	hosts[1].Signal(syscall.SIGSTOP)
 	time.Sleep(time.Second) // Their threads stop one by one.
@@ -154,11 +152,7 @@ func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T
 func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := OpenBrokerHosts(t, 3)
-	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
-	AwaitWhole(t, hosts)
-	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
-	lock.Subscribe("lock", 0)
+	hosts, lock, phone := doorOfThreeHosts(t, expiringLock, 2, &packets.Connect{})
 	var cameras []*WireClient
 	for range 10 {
 		cameras = append(cameras, ConnectWire(t, hosts[2].Addr, &packets.Connect{}))
@@ -247,11 +241,7 @@ func TestShortStallsDoNotAddUpToExpireAFreshCommand(t *testing.T) {
 func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := OpenBrokerHosts(t, 3)
-	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
-	AwaitWhole(t, hosts)
-	lock, phone := ConnectWire(t, hosts[0].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, Lasting("phone"))
-	lock.Subscribe("lock", 0)
+	hosts, lock, phone := doorOfThreeHosts(t, expiringLock, 0, Lasting("phone"))
 	hosts[2].Signal(syscall.SIGSTOP)
 	time.Sleep(time.Second) // Its threads stop one by one.
 	unlock := &packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1}
@@ -313,12 +303,7 @@ func TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge(t *testing.T) {
 func TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAge(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := OpenBrokerHosts(t, 3)
-	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", strings.Replace(expiringLock, `"5s"`, `"15s"`, 1)))
-	AwaitWhole(t, hosts)
-	lock := ConnectWire(t, hosts[0].Addr, Lasting("lock"))
-	lock.Subscribe("lock", 0)
-	ConnectWire(t, hosts[2].Addr, Lasting("phone"))
+	hosts, lock, _ := doorOfThreeHosts(t, strings.Replace(expiringLock, `"5s"`, `"15s"`, 1), 0, Lasting("phone"))
 	time.Sleep(20 * time.Second)
 	hosts[2].Kill()
 	time.Sleep(3 * time.Second) // The leader misses that host meanwhile.
