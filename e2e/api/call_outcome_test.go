@@ -44,3 +44,22 @@ output "news" {; from = [%s]; keep = 1;}`
 		t.Errorf("the call gave %d, and its repeat %d", first, again)
 	}
 }
+
+func TestARepeatedCallDoesNotGetASecondAnswerOnceItsFirstHasGone(t *testing.T) {
+	NeedCurl(t)
+	t.Parallel()
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(`input "order" { type = { call = string, seats = int } }
+delay "later" {; from = order; for = "1s";}
+map "other" {; from = later; to = { call = value.call, seats = 0 };}
+output "news" {; from = [order, other]; keep = 1;}`, ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	status, first := app.CurlCall("key", 2)
+	Eventually(t, "the first answer to go", func() bool {
+		news := d.Traffic().Components["news"]
+		return news.In == 2 && news.Unacknowledged == 1
+	})
+	if again, second := app.CurlCallWithin("5s", "key", 2); status != 200 || again != 504 && second != first {
+		t.Errorf("the call gave %d with %+v, and its repeat %d with %+v", status, first, again, second)
+	}
+}

@@ -60,3 +60,6 @@ While building it we found the reverse bug. A call was answered on one path and 
 
 The search for an answer and the wait for an empty way stay. They keep a first 422 truthful, and serve a Body at version 5, which can store nothing and so keeps the fault of `3b4e5495` until its upgrade ends.
 A call with a key now asks the leader once more. It also takes a third commit, unless it is a first try that was answered, under one program, and no component before the output forks its value.
+
+At first the record said only that the call had been answered. An independent tester (a model) gave a call two answers, and once `keep` had dropped the first, its repeat got the second, as in `3b4e5495`.
+The record now has the answer's hash, and a try that finds another gives 504. So does one whose answer a deploy has converted to other text. `TestARepeatedCallDoesNotGetASecondAnswerOnceItsFirstHasGone` failed before.

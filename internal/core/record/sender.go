@@ -3,6 +3,7 @@ package record
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
@@ -52,9 +53,10 @@ type Conclude struct {
 	Outcome   CallOutcome `json:"outcome" since:"6"`
 }
 
-// CallOutcome has the clipped cause of a call's failure, or nothing if it was answered.
+// CallOutcome has the hash of a call's answer, or the clipped cause of its failure.
 type CallOutcome struct {
-	Failure string `json:"failure,omitempty" since:"6"`
+	Answer  ident.Hash `json:"answer,omitzero" since:"6"`
+	Failure string     `json:"failure,omitempty" since:"6"`
 }
 
 // ConcludeSince is the first version that has the record Conclude.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -29,14 +30,16 @@ func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer 
 		return answer, err
 	case err != nil:
 		call.Outcome.Failure = record.Clip(access.AsFailure(err).Reason)
+	default:
+		call.Outcome.Answer = ident.Sum(answer)
 	}
 	stored, doubt := access.Submit(r.Context(), r.Body, record.Command{Conclude: &call})
 	switch {
 	case doubt != nil:
 		return nil, access.WithDoubt(doubt, true)
-	case (stored.Outcome.Failure == "") == (err == nil):
+	case *stored.Outcome == call.Outcome:
 		return answer, err
-	case err == nil:
+	case stored.Outcome.Failure != "":
 		return nil, api.Errorf(api.Failed, "%s", stored.Outcome.Failure)
 	}
 	return nil, access.WithDoubt(api.Errorf(body.Unavailable, "an earlier try was answered, but this one has not found that answer"), true)
