@@ -23,4 +23,4 @@ A wait across such a restart is up to 0.6 s late. A greeting that takes over 0.4
 
 **A third fix.** An `expiry` now [leaves the margin out](two-cold-starts-age-timers.md#expiry), so it can come up to 0.6 s early, and no longer late. `TestAnOutputsExpiryCountsTheWholeOfARestart` failed before on a real host.
 
-**Still open.** A wait is still late by the margin. `TestARestartOfAllAgesAValueByItsWholeLength` is marked to fail.
+**Still open.** A wait is still late by the margin, and from version 6 [by that of each restart](timer-between-two-outages.md). `TestARestartOfAllAgesAValueByItsWholeLength` is marked to fail.

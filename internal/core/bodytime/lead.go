@@ -16,8 +16,8 @@ import (
 // earliestWall is before any Body. A clock that reads less has not been set.
 var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
-// trustedSince is the first version with view.Retiming.Trusted.
-const trustedSince = 5
+// These are the first versions with view.Retiming.Trusted and Last.
+const trustedSince, lastSince = 5, 6
 
 // Lead carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
@@ -164,6 +164,9 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	}
 	if r.Fresh && speculative.View.Plan.Epoch > 0 {
 		r.Began, r.Margin = c.began, int64(timing.OutageMargin)
+		if speculative.View.Version >= lastSince {
+			r.Last = speculative.LastTurn.Through(c.began - c.gap)
+		}
 	}
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := c.calendar(speculative, unset)

@@ -186,6 +186,15 @@ func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
 	return o
 }
 
+// Dated has a new origin go by the epoch in which its time was the present, as the values around it do.
+// So no correction changes the order of two origins. See journal/bugs/timer-between-two-outages.md.
+func (o Origin) Dated(clock *view.Clock) Origin {
+	if epoch, past := clock.EpochAt(o.Time); past && o.Carried.Epoch == 0 {
+		o.Carried = Carried{epoch, clock.Corrected(o.Time, epoch) - o.Time}
+	}
+	return o
+}
+
 // Runs gives the chunk's values in runs: how many, and the origin of the first, as of the chunk's Epoch.
 // Values without Origins are their own.
 func (c Chunk) Runs() iter.Seq2[int, Origin] {

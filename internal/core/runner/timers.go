@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -143,7 +142,7 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	ended, late := origin.Noted(u.runner.Plan.Epoch), t.lateness()
-	origin = u.placeAhead(t.carry(origin), last, next)
+	origin = u.placeAhead(origin, last, next).Dated(&u.runner.Clock)
 	origin.Lower(*next)
 	origin.Now = now
 	if u.live && !u.instance.Paced { // It speaks of the present.
@@ -151,17 +150,6 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	}
 	origin.Birth = late.Birth(ended)
 	return ring{t.name, t.due, t.earliest(), origin}
-}
-
-// carry has the origin of a timer from before an outage go by its first epoch, as the values around it do.
-func (t *timer) carry(origin record.Origin) record.Origin {
-	r := t.unit.runner
-	if t.stored && origin.Carried.Epoch == 0 && r.graph.Language >= graph.ChoicesSince {
-		if first := (record.Origin{Time: t.saved.due}).Corrected(&r.Clock, t.saved.epoch); first.Time == origin.Time {
-			origin.Carried = first.Carried
-		}
-	}
-	return origin
 }
 
 // fire makes the call for a timer, and returns false if it must be made again.

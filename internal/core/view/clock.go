@@ -81,6 +81,8 @@ type Retiming struct {
 	Joins bool `json:"joins,omitempty"`
 	// Margin comes with Gap. The outage counts for this much less, since the calendars may have gained that much unrecorded.
 	Margin int64 `json:"margin,omitempty"`
+	// Last comes with Gap, and is the latest time that was noted before the outage.
+	Last int64 `json:"last,omitempty" since:"6"`
 }
 
 // Moves reports whether r, which may be nil, changes any reading of the time.

@@ -26,22 +26,43 @@ type Outage struct {
 	Stepped int64 `json:"stepped,omitempty"`
 	// Lag is the Clock's as it began, and a margin. So much of the jumps may only have caught up with the calendars.
 	Lag int64 `json:"lag,omitempty"`
+	// Last is the latest time that was noted before it.
+	Last int64 `json:"last,omitempty" since:"6"`
+	// Later is how much further later outages move its times. Their margins count here too, and it lasts at least as long as
+	// they do, or older times would change places with newer ones. See journal/bugs/timer-between-two-outages.md.
+	Later int64 `json:"later,omitempty" since:"6"`
 }
+
+// length is how much the outage, with all later ones, adds to an age.
+func (o Outage) length() int64 { return o.Jumped + o.Repaid - o.moves() }
 
 // moves is the part of the jumps that was not time passing.
 func (o Outage) moves() int64 {
 	if o.Unset {
-		return o.Jumped
+		return o.Jumped + o.Later
 	}
-	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0) + o.Caution()
+	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0) + o.margin() + o.Later
 }
 
 // Caution is the part of what it moves times by that only keeps waits from ending early.
-func (o Outage) Caution() int64 {
+func (o Outage) Caution() int64 { return max(o.margin()+o.Later, 0) }
+
+func (o Outage) margin() int64 {
 	if o.Unset {
 		return 0
 	}
 	return min(o.Lag, max(o.Jumped-max(o.Stepped, 0), 0))
+}
+
+// EpochAt returns the last epoch before an outage that began at a time or after it, if there is one.
+func (c *Clock) EpochAt(at int64) (epoch uint64, past bool) {
+	for _, o := range slices.Backward(c.Outages) {
+		if o.Last == 0 || at > c.Corrected(o.Last, o.Before-1) {
+			break
+		}
+		epoch, past = o.Before-1, true
+	}
+	return epoch, past
 }
 
 // Offline reports whether the Body has run without its time service since an outage that its calendars
@@ -62,7 +83,7 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
 	if r.Gap != 0 {
 		// A founding time that no calendar has confirmed is no mark to be behind.
-		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon, Lag: c.Lag + r.Margin}
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon, Lag: c.Lag + r.Margin, Last: r.Last}
 		if r.Mixed {
 			begun.Stepped = r.Gap
 		}
@@ -74,18 +95,27 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 			}
 		}
 		if outages = append(outages, begun); len(outages) > keptOutages {
-			outages[0].Before, outages[0].Lag = outages[1].Before, max(outages[0].Lag, outages[1].Lag)
+			outages[0].Before, outages[0].Last, outages[0].Lag = outages[1].Before, outages[1].Last, max(outages[0].Lag, outages[1].Lag)
 			outages = slices.Delete(outages, 1, 2)
 		}
 	}
+	inOrder := len(outages) > 0 && outages[len(outages)-1].Last != 0
 	for i := range outages {
 		o := &outages[i]
 		if o.Soon {
 			o.Stepped += r.By
 		}
 		if o.Jumped += r.Gap + r.By; !r.Unset && (o.Unset || o.Behind > 0 && o.Jumped >= o.Behind-int64(timing.ClockTolerance)) {
-			*o = Outage{Before: o.Before, Repaid: o.Jumped}
+			if inOrder { // Before version 6, what had been repaid already was forgotten.
+				o.Jumped += o.Repaid
+			}
+			*o = Outage{Before: o.Before, Last: o.Last, Repaid: o.Jumped}
 		}
+	}
+	for i := len(outages) - 2; i >= 0 && inOrder; i-- {
+		o, next := &outages[i], outages[i+1]
+		o.Later = 0
+		o.Later = min(next.Caution(), o.length()-next.length())
 	}
 	return outages
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -19,7 +20,9 @@ type stamp struct {
 }
 
 func (l *timeline) plan(r Retiming) {
-	l.epoch++
+	if l.epoch++; r.Fresh && l.epoch > 1 {
+		r.Last = int64(l.now)
+	}
 	l.Clock, l.now = l.After(&Plan{Epoch: l.epoch, Retiming: &r}), l.now+time.Duration(r.Gap+r.By)
 }
 
@@ -133,5 +136,45 @@ func TestOldOutagesAreJoined(t *testing.T) {
 	}
 	if len(l.Outages) != keptOutages || l.age(first) != 100*time.Hour {
 		t.Errorf("%d outages are kept, and count for %v", len(l.Outages), l.age(first))
+	}
+}
+
+// Values are ordered by their times. See journal/bugs/timer-between-two-outages.md.
+func TestTimesKeepTheirOrderThroughAnyOutagesAndSteps(t *testing.T) {
+	for seed := range uint64(5000) {
+		random, l := rand.New(rand.NewPCG(seed, 0)), new(timeline)
+		var stamps []stamp
+		l.start(0)
+		for range 1 + random.IntN(keptOutages-1) {
+			stamps = append(stamps, l.stamp())
+			jump := int64(random.IntN(20)) * []int64{1e8, 1e9, 1e11}[random.IntN(3)]
+			fresh := Retiming{Fresh: true, Gap: jump + 1, Margin: 6e8, Soon: random.IntN(2) == 0, Unset: random.IntN(8) == 0}
+			l.plan([]Retiming{fresh, fresh, {By: jump, Joins: true}, {By: -jump, Joins: true}}[random.IntN(4)])
+			next := int64(l.now)
+			for _, s := range slices.Backward(stamps) {
+				at := l.Corrected(int64(s.at), s.epoch)
+				if at > next {
+					t.Fatalf("seed %d: a time of epoch %d has passed a later one by %v, in %+v", seed, s.epoch, time.Duration(at-next), l.Clock)
+				}
+				next = at
+			}
+		}
+	}
+}
+
+func TestAnOutageMovesAllEarlierTimesAlike(t *testing.T) {
+	for seed := range uint64(1000) {
+		random, l := rand.New(rand.NewPCG(seed, 0)), new(timeline)
+		l.start(0)
+		for range keptOutages - 1 {
+			before := l.Clock
+			l.plan(Retiming{Fresh: true, Gap: 1 + random.Int64N(2e9), Margin: 6e8, Lag: random.Int64N(2) * 1e9})
+			moves := func(epoch uint64) int64 { return l.Corrected(0, epoch) - before.Corrected(0, epoch) }
+			for epoch := uint64(1); epoch < l.epoch; epoch++ {
+				if moves(epoch) != moves(l.epoch-1) {
+					t.Fatalf("seed %d: epoch %d moves by %d, and the last by %d, in %+v", seed, epoch, moves(epoch), moves(l.epoch-1), l.Clock)
+				}
+			}
+		}
 	}
 }
