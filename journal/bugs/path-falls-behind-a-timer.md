@@ -23,13 +23,14 @@ A component that is already in that turn leaves the value ahead of it, since to 
 **What failed.** At first a meeting looked at the second bound after the first. Passing the first ended its pause between questions, so it asked without rest while another host stood still.
 And a value kept the early place after a join had moved it, or where only times are kept. It was then taken for a late one and saw that time, so a wait behind it ended early (seed 1102610). There it now has its own place again.
 
-**Cost.** A timer that waits, or whose component is stopped, keeps its place after the stuck value. So one that goes ahead can pass it, though it was due later.
+**Cost.** A timer that waits, or whose component is stopped, keeps its place after the stuck value. So one that goes ahead [can pass it](timer-ahead-at-a-gate.md), though it was due later.
 A value that is ahead carries about 25 more bytes, and a meeting takes them one at a time. Neither has been timed.
 
 **Tests.** `TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait` was marked to fail, and the first three in `runner/ahead_test.go` failed before. The fourth guards the second bound.
 The simulator's judge no longer excuses any swap behind a timer. It checks that a timer goes ahead only of what can have been stuck, and lets its values pass nothing earlier.
 
-## Still open
+## Clocks and devices
 
-Nothing counts as stuck at a clock, a loop's `delay` or most devices, so the leader names no turn for them. A timer behind one that does not run still pushes its overdue tick behind it, and by the same code a saved reading.
-`TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock` is marked to fail. The likeliest fix is to count those for the turn, and for the second bound, but not for any wait.
+Nothing waits for a clock, a loop's `delay` or most devices, so at first the leader named no turn for them. A timer behind one that did not run still pushed its overdue tick, or its saved readings, behind it.
+They now count for the turn and for the second bound, but for no wait (`Stops.Owed`). A meeting behind one that is stopped asks the leader about each batch, which it did already whenever an input was empty.
+`TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock` was marked to fail, and its twin for a device's readings failed too.

@@ -50,7 +50,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
 	answer = wire.AppendInt(answer, log.LastEntered())
 	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Lasting: s.Lasting}
-	upstream := survey{s, stops, stops.Find(log), stops.Downstream(), map[int]record.Origin{}}
+	upstream := survey{s, stops, stops.Find(log), stops.Owed(), map[int]record.Origin{}}
 	for in.More() {
 		c := in.Small()
 		if c >= len(log.Graph.Nodes) {
@@ -62,7 +62,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 		}
 		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
 		if answer = appendWaits(answer, upstream.waits, c, log.Graph); log.Graph.Language >= graph.ChoicesSince {
-			answer = appendResume(wire.AppendInt(answer, timers), upstream.waits, c)
+			answer = upstream.appendResume(wire.AppendInt(answer, timers), c)
 		}
 	}
 	return answer, in.Err() == nil
@@ -78,7 +78,7 @@ type survey struct {
 	Source
 	stops stall.Stops
 	waits stall.Waits
-	// downstream is that of the stops.
+	// downstream is what the stops have Owed.
 	downstream []bool
 	// waiting remembers the origin of the first value on an edge, since each look may take the disk.
 	waiting map[int]record.Origin
@@ -165,11 +165,12 @@ func appendWaits(dst []byte, waits stall.Waits, c int, g *graph.Graph) []byte {
 	return dst
 }
 
-// appendResume encodes the turn that a component's timers go ahead of, if they do not wait.
-func appendResume(dst []byte, waits stall.Waits, c int) []byte {
-	turn, found := waits.Resumes[c]
+// appendResume encodes the turn that a component's timers go ahead of, if they do not wait, and the last that may do so at present.
+func (s survey) appendResume(dst []byte, c int) []byte {
+	turn, found := s.waits.Resumes[c]
 	if dst = wire.AppendBool(dst, found); found {
 		dst = new(turn.Origin()).Append(dst)
+		dst = new(s.stops.BeforeRivals(s.Speculative, s.waits, c, s.Now)).Append(dst)
 	}
 	return dst
 }

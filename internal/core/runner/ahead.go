@@ -8,7 +8,7 @@ import "github.com/hearthnet/bodyline/internal/core/record"
 // placeAhead returns the origin of a timer that follows a call of the origin last, and goes before one of the origin next.
 func (u *unit) placeAhead(due record.Origin, last, next *record.Origin) record.Origin {
 	turn := due
-	if u.fine && u.resume != nil {
+	if u.fine && u.resume != nil && (u.timersUntil == nil || due.Compare(u.timersUntil) <= 0) {
 		if turn = *u.resume; !u.mixed && turn.Compare(new(last.Turn().Origin())) < 0 {
 			turn = turn.Behind(last)
 		}
@@ -28,6 +28,23 @@ func (u *unit) staysAhead(origin record.Origin) record.Origin {
 		return origin
 	}
 	return origin.Behind(new(u.last.Due())).Ahead(u.last.Turn())
+}
+
+// awaitsRivals reports whether a timer that goes ahead would pass something that is moving toward a comparison. If so, the unit is woken.
+func (u *unit) awaitsRivals(first, limit *record.Origin) bool {
+	if !u.fine || u.resume == nil {
+		return false
+	}
+	if u.toldBound(); u.toldRivals.Compare(first) < 0 {
+		if order := u.pending[0].order; order > u.savedDue { // A rival would in turn wait for the time that the leader has.
+			u.savedDue = order
+			u.touch()
+		}
+		u.ask()
+		return true
+	}
+	limit.Lower(u.toldRivals)
+	return false
 }
 
 // awaitsTimers reports whether a timer that was due before the one from which first stems may yet go ahead too. If so, the unit is woken.

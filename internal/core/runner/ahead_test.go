@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/path-falls-behind-a-timer.md and journal/bugs/rare-swaps-in-the-one-test.md.
@@ -161,9 +159,7 @@ func TestAClockThatReturnsSplitsNoTurnThatATimerHasGoneAheadOf(t *testing.T) {
 }
 
 func TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "panel has -1 11 100 22 -2") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, `interval "clock" { every = "1h" }; fold "count" {; from = clock; start = 0; next = state + 1;};
 		sequence "it" {; from = count; key = value; steps = [{ emit = -value }, { wait = "61m", emit = value * 100 }];};
 		map "a" {; from = count; to = value * 11;}; map "b" {; from = a; to = value;}; output "panel" { from = [it, b] }`)
@@ -172,6 +168,24 @@ func TestATicksPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsClock(t *testi
 	o.live(o.now + int64(70*time.Minute))
 	o.without()
 	o.shows("panel", "-1 11 100 -2 22")
+}
+
+func TestAReadingsPathsKeepTheirOrderBehindATimerThatDidNotWaitForItsDevice(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"unplaced", "paused"} {
+		o := newOwner(t, `mqtt_in "door" {; broker = "mqtt://hub.example"; topic = "door"; payload = int; emit = value;};
+			sequence "it" {; from = door; key = value; steps = [{ emit = -value }, { wait = "10s", emit = value * 100 }];};
+			map "a" {; from = door; to = value * 11;}; map "b" {; from = a; to = value;}; output "panel" { from = [it, b] }`)
+		const one, two, three = `{"payload":"1","topic":"door"}`, `{"payload":"2","topic":"door"}`, `{"payload":"3","topic":"door"}`
+		o.hear("door", one)
+		o.sleep("door")
+		o.hear("door", one, two, three) // The first is a repeat.
+		end := outages[name](o, "door")
+		o.live(o.now + int64(11*time.Second))
+		end()
+		o.live(o.now + int64(time.Second))
+		o.shows("panel", "-1 11 100 -2 22 -3 33")
+	}
 }
 
 func TestAValueThatWentAheadSeesItsOwnTimeBehindAJoin(t *testing.T) {

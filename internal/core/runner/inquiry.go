@@ -19,6 +19,8 @@ type inquiry struct {
 	told record.Origin
 	// The timers in front of it had fired up to toldTimers.
 	toldTimers int64
+	// Its own timers up to toldRivals would pass nothing on their way to a comparison, if they went ahead.
+	toldRivals record.Origin
 	// inquires is set from its first question on, and asking while one is out.
 	inquires, asking bool
 	pause            time.Duration

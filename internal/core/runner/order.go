@@ -132,7 +132,7 @@ func (u *unit) beginning() record.Origin {
 		at = u.runner.planned
 	}
 	birth := record.Birth{Noted: view.Noted{At: u.runner.planned, Epoch: u.runner.Plan.Epoch}}
-	return record.Origin{Time: at, Now: max(at, u.clock), Birth: birth, Seq: record.BeginSeq}.Step(u.index)
+	return record.Origin{Time: at, Now: max(at, u.clock), Birth: birth, Seq: record.BeginSeq}.Dated(&u.runner.Clock).Step(u.index)
 }
 
 // inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
@@ -148,7 +148,7 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 		}
 		// Past the turn that it went ahead of, a timer's value has its own place again, or it would be taken for a late one.
 		if due := origin.Due(); due.Compare(&u.last) > 0 {
-			return due
+			return due.Dated(&u.runner.Clock)
 		}
 		origin = origin.Behind(&u.last)
 	}
@@ -248,7 +248,7 @@ func (u *unit) choose() (next choice, any bool) {
 		next.limit.Lower(*u.timersUntil)
 	}
 	careful := next.timer != nil || u.judged || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
-	if u.awaitsTimers(&first, &next.limit) {
+	if u.awaitsTimers(&first, &next.limit) || next.timer != nil && u.awaitsRivals(&first, &next.limit) {
 		return next, false
 	}
 	any = !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)

@@ -78,6 +78,8 @@ func (u *unit) readWaits(in *wire.Reader) {
 	}
 	if u.runner.graph.Language >= graph.ChoicesSince {
 		u.toldTimers = in.Int()
-		u.resume = next()
+		if u.resume = next(); u.resume != nil {
+			u.toldRivals = record.ReadOrigin(in)
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // MayWait tells whether a component's values may have to wait, given whether paths of one source meet there.
 func (s Stops) MayWait() func(c int, meets bool) bool {
-	downstream := s.Downstream()
+	downstream := s.Owed()
 	if downstream == nil {
 		return func(int, bool) bool { return false }
 	}

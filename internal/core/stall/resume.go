@@ -4,8 +4,18 @@ import (
 	"math"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
+
+// Owed marks the components to which a stopped one may yet bring something from the past, whether or not anything waits for that.
+// It returns nil if there are none.
+func (s Stops) Owed() []bool {
+	if s.Graph.Language < graph.ChoicesSince {
+		return s.Downstream()
+	}
+	return s.after(s.Has)
+}
 
 // findResume notes the first turn in which anything that is stuck can come out of a component. It follows the component's waits.
 func (f *search) findResume(c int, edges []int, own []stuck) {
@@ -31,7 +41,7 @@ func (f *search) findResume(c int, edges []int, own []stuck) {
 		return
 	}
 	// What has been overtaken there will go behind the last call.
-	if last := f.lastTurn(c); last.Seq != 0 && last.Compare(&first) > 0 && !f.Graph.Bypass(c).Mixed {
+	if last := lastTurn(f.log, c); last.Seq != 0 && last.Compare(&first) > 0 && !f.Graph.Bypass(c).Mixed {
 		first = first.Behind(&last)
 	}
 	f.Resumes[c] = first.Turn()
@@ -50,9 +60,9 @@ func turnOf(origin record.Origin) record.Origin {
 	return origin.Turn().Origin()
 }
 
-func (f *search) lastTurn(c int) record.Origin {
-	account := &f.log.Accounts[c]
-	return account.Last.Origin().Corrected(&f.log.View.Clock, account.ClockEpoch)
+func lastTurn(log *ledger.Speculative, c int) record.Origin {
+	account := &log.Accounts[c]
+	return account.Last.Origin().Corrected(&log.View.Clock, account.ClockEpoch)
 }
 
 // Straggles reports whether a value is from before the last turn of a join that a path goes round, and that keeps its sources in order.
@@ -65,7 +75,7 @@ func Straggles(g *graph.Graph, c int, origin, last *record.Origin) bool {
 // waitingFor returns the origin of an edge's first value. One that straggles follows what is stuck of the reader's last turn.
 func (f *search) waitingFor(edge int, stuck *record.Origin) (origin record.Origin, waits bool) {
 	c := f.Graph.Edges[edge].Reader
-	last := f.lastTurn(c)
+	last := lastTurn(f.log, c)
 	if origin, waits = f.log.Waiting(edge); waits && stuck.SharesTurn(&last) && Straggles(f.Graph, c, &origin, &last) {
 		origin = origin.Behind(&last)
 	}

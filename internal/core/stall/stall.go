@@ -2,7 +2,7 @@
 //
 // A component that has no host, or is paused, may have saved values or timers in front of it. Later values
 // that depend on those must not overtake them, and values that have nothing to do with them must go on.
-// A wait is always for something earlier that is upstream, or at the same component, so none is circular.
+// A wait is always for something earlier, so none is circular.
 // The answer is a pure function of the log. See journal/bugs/disarmed-alarm-fires.md.
 package stall
 
@@ -58,13 +58,16 @@ func (s Stops) holdsUp(c int) bool {
 }
 
 // Downstream marks the components that a stopped one may hold up. It returns nil if there are none.
-func (s Stops) Downstream() (marked []bool) {
+func (s Stops) Downstream() []bool { return s.after(s.holdsUp) }
+
+// after marks the components that are downstream of a stopped one that counts. It returns nil if there are none.
+func (s Stops) after(counts func(c int) bool) (marked []bool) {
 	if len(s.Paused) == 0 && bytes.IndexByte(s.Plan.Placement, 0) < 0 {
 		return nil
 	}
 	for c := range s.Graph.Nodes {
 		for from := range s.Graph.Before(c) {
-			if marked != nil && marked[from] || s.holdsUp(from) {
+			if marked != nil && marked[from] || counts(from) {
 				if marked == nil {
 					marked = make([]bool, len(s.Graph.Nodes))
 				}
@@ -115,21 +118,31 @@ type search struct {
 	funnels, ways []shape.Funnel
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
+	// stuckRivals has the first that is known of each component.
+	stuckRivals map[int]stuck
 }
 
 // Find returns the waits as the log stands.
 func (s Stops) Find(log *ledger.Speculative) Waits {
-	downstream := s.Downstream()
+	downstream := s.Owed()
 	if downstream == nil {
 		return Waits{}
 	}
-	n := len(s.Graph.Nodes)
-	none := Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}, map[int]record.Turn{}}
-	f := search{s, none, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), shape.Funnels(s.Graph.Components), shape.Ways(s.Graph.Components), make([][]stuck, n)}
+	g, n := s.Graph, len(s.Graph.Nodes)
+	f := search{
+		Stops: s, log: log, sources: make([]big.Int, n), reaches: make([]reach, n), stuckRivals: map[int]stuck{},
+		joinsLater: beforeJoins(g), funnels: shape.Funnels(g.Components), ways: shape.Ways(g.Components),
+	}
 	for c := range n {
 		f.findSources(c)
-		if f.findReach(c); downstream[c] || s.holdsUp(c) {
-			f.visit(c)
+		f.findReach(c)
+	}
+	for again := true; again; again = f.findRivals() {
+		f.Waits, f.owed = Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}, map[int]record.Turn{}}, make([][]stuck, n)
+		for c := range n {
+			if downstream[c] || s.Has(c) {
+				f.visit(c)
+			}
 		}
 	}
 	return f.Waits
@@ -152,11 +165,8 @@ func (f *search) findSources(c int) {
 
 func (f *search) visit(c int) {
 	spec, edges := &f.Graph.Components[c], f.links(c)
-	if spec.Edge == shape.Effect && f.holdsUp(c) { // Only its answers go on.
-		answers := f.stuckAt(c, nil)
-		f.findResume(c, nil, answers)
-		f.passOn(c, answers)
-		return
+	if spec.Edge == shape.Effect && f.Has(c) { // Only its answers go on.
+		edges = nil
 	}
 	var all, own []stuck
 	for _, edge := range edges {
@@ -169,14 +179,16 @@ func (f *search) visit(c int) {
 	case f.holdsUp(c):
 		own = f.stuckAt(c, edges)
 		all = append(all, own...)
-	case f.Has(c):
+	case f.Has(c): // Nothing waits for it, but timers go ahead of what it will bring.
+		f.findResume(c, edges, f.stuckAt(c, edges))
 		return
 	default:
 		all = f.holdValues(c, edges, all)
 		f.holdPresents(edges, all)
 		f.holdTimers(c, all)
+		all = f.awaitRival(c, all)
 	}
-	if spec.Edge != shape.Effect {
+	if spec.Edge != shape.Effect || f.Has(c) {
 		f.findResume(c, edges, own)
 		f.passOn(c, all)
 	}

@@ -12,14 +12,14 @@ import (
 // lead is the turn that a component's timer went ahead of. pushed is set if it did so only to go before another such timer's value.
 type lead struct {
 	placed
-	component int
-	pushed    bool
+	timer  *call
+	pushed bool
 }
 
 // noteAhead follows a timer that has gone ahead of a turn, which must be no earlier than what can have been stuck, and need not be waited for.
 func (j *Judge) noteAhead(made *call, turn record.Origin) {
 	p := j.parts[made.component]
-	made.ahead, p.free = &lead{placed: placed{Origin: turn, epoch: j.runners}, component: made.component}, true
+	made.ahead, p.free = &lead{placed: placed{Origin: turn, epoch: j.runners}, timer: made}, true
 	j.Tally["timers that went ahead"]++
 	for _, stopped := range made.stopped {
 		if p.upstream[stopped] && j.maySkip(made, stopped) && j.hasHadSince(stopped, turn.Time, made.present-leeway) {
@@ -68,6 +68,32 @@ func (j *Judge) checkSkip(timer, later *call) {
 	}
 }
 
+// checkRivals requires that a timer which went ahead has passed nothing that comes to a comparison by another way.
+func (j *Judge) checkRivals(later *call) {
+	p := j.parts[later.component]
+	for _, first := range p.leads {
+		if j.isAheadOf(first, later) {
+			j.checkRival(first, later)
+		}
+	}
+	if p.judged && later.ahead != nil && !later.ahead.pushed && !j.closesLoop(later.component) {
+		p.leads = append(p.leads, later)
+	}
+}
+
+func (j *Judge) checkRival(first, later *call) {
+	timer, laters := first.ahead.timer, j.ancestry(later)
+	began := laters[len(laters)-1].component
+	switch {
+	case timer.at(j.clock).Time <= later.Time || !j.belongedAfter(timer, later):
+	case slices.ContainsFunc(laters, func(c *call) bool { return c.component == timer.component || c != later && c.overtaken }):
+	case len(timer.stopped) > len(timer.away): // The log does not say whether a pause is lasting.
+	case j.parts[began].live && j.parts[began].timed && slices.Contains(timer.stopped, began):
+	default:
+		j.breach(first, later, "it let "+j.name(timer.component)+" go ahead, and made", "they are compared")
+	}
+}
+
 // wasDueBy reports whether a timer was due at the time that a value has brought to its component.
 func (j *Judge) wasDueBy(timer *call, brought int64) bool {
 	return j.clock.Corrected(timer.due.At, timer.due.Epoch) <= brought
@@ -96,7 +122,7 @@ func (j *Judge) isAheadOf(first, later *call) bool {
 		return false
 	}
 	turn, other := first.ahead.at(j.clock), later.at(j.clock)
-	if later.ahead != nil && !later.ahead.pushed && !slices.Contains(first.stopped, later.ahead.component) {
+	if later.ahead != nil && !later.ahead.pushed && !slices.Contains(first.stopped, later.ahead.timer.component) {
 		return turn.Compare(new(later.ahead.at(j.clock))) < 0
 	}
 	return turn.Compare(&other) <= 0

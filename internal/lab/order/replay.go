@@ -67,7 +67,8 @@ type part struct {
 	follows, untold bool
 	timed, live     bool
 	rules
-	calls []*call
+	// leads has those of its calls that went ahead, if it compares or leads to a block that does.
+	calls, leads []*call
 	// clock is the latest time that a call has seen.
 	clock view.Noted
 	// branches counts what the calls that share the last one's place have emitted.
@@ -200,17 +201,15 @@ func (j *Judge) ring(told runner.Testimony) {
 	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told), t.Noted)
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
 	made.due = view.Noted{At: t.Due, Epoch: j.runners}
-	// After two outages, calls from between them can have moved past a timer from before both.
+	// Once the date is set, calls from after an outage can have moved past a timer from before it.
 	made.overtaken = made.Time > t.Due && made.Carried.Epoch != 0
 	ended, late := made.Noted(j.runners), t.Late.Spanning(j.clock, t.Noted)
 	if p.live && !j.replay.Instance(c).Paced {
 		ended, late = view.Noted{At: made.Now, Epoch: j.runners}, t.Late
 	}
 	made.Birth = late.Birth(ended)
-	saved := record.Origin{Time: t.Noted.At}.Corrected(j.clock, t.Noted.Epoch)
-	if made.Carried.Epoch == 0 && saved.Time == made.Time {
-		made.Carried = saved.Carried // A further outage moves it as it does the values around it.
-	}
+	made.Origin = made.Dated(j.clock)
+	made.first = made.Noted(j.runners)
 	j.checkTimerTime(made, t, told)
 	if j.shareNextPlace(made, t, told); place.IsAhead() {
 		j.noteAhead(made, place.Turn().Origin())
@@ -272,6 +271,7 @@ func (j *Judge) make(made *call, what trial.Call) {
 	}
 	if made.Seq != record.BeginSeq || what.Value != nil {
 		j.checkOrder(made)
+		j.checkRivals(made)
 		if made.highest = made; len(p.calls) > 0 {
 			if highest := p.calls[len(p.calls)-1].highest; new(highest.at(j.clock)).Compare(&made.Origin) > 0 {
 				made.highest = highest

@@ -92,7 +92,7 @@ var mutants = []struct {
 	{"the leader tells of no return", OrderStory, []edit{{"leader/start.go", "return briefing.ReturnAt(at, l.speculative).Append(nil)", "return nil"}}},
 	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = late.Birth(ended)", "origin.Birth, _ = record.Birth{Noted: ended}, late"}}},
 	{"a step of the time leaves timers behind", OrderStory, []edit{{"runner/timers.go", "return clock.Corrected(saved, epoch)", "return saved"}}},
-	{"a timer pushes stuck values behind it", OrderStory, []edit{{"runner/ahead.go", "if u.fine && u.resume != nil {", "if false {"}}},
+	{"a timer pushes stuck values behind it", OrderStory, []edit{{"runner/ahead.go", "if u.fine && u.resume != nil && (", "if false && ("}}},
 	{"the broker waits for nothing", OrderStory, []edit{{"broker/meeting.go", "return u.at, true", "break"}}},
 }
 

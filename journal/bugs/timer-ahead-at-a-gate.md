@@ -1,0 +1,35 @@
+# A watchdog that went ahead passed a "disarm"
+
+**Found by** an attempt to prove that rule 4's exception is harmless. A timer that does not wait [goes ahead](path-falls-behind-a-timer.md) of a stuck value, and so of every timer that does wait.
+
+**How it showed.** A `watchdog` led through a gate to an alarm. Its input had no host, and a heartbeat was stuck there. The owner disarmed, and that waited at the gate behind the heartbeat.
+The watchdog then fired, and went ahead of the heartbeat, and so of the "disarm". The alarm sounded, and nothing was reported. A timer that would have disarmed was passed in the same way.
+
+**Fix.** A timer on the way to a comparison goes ahead only once it would pass nothing there. Its *rivals* are the earlier values and timers that get there by another way (`stall/rivals.go`).
+If one is stuck, the timer waits with it, and counts as stuck for what is behind. If one is moving, the timer asks again until that is through. With no rival, it goes ahead as before.
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| Such a timer always waits | A watchdog in front of a gate would never report an input without a host. |
+| It keeps its own place, and pushes the stuck value behind it | The gate would judge that value by a later "disarm", and its paths would swap. |
+| The gate holds the timer's value back | It is in front of the stuck value on one connection, so the gate can only choose between the two wrong orders. |
+| `check` refuses the shape | It would refuse every timer in front of a gate, since any input, clock or device can lose its host. |
+
+**Cost.** While the "disarm" waits, all readers of that watchdog wait too. A siren that must not needs a watchdog of its own.
+
+## Where the exception stays
+
+Let S be the stuck value, W an earlier timer that goes after S, and N the timer that does not wait. N's component takes N before S. Rule 4 puts S before W, and W before N. That is a circle, so unless N waits, one of the three must give way.
+N cannot wait in two cases, and W cannot go first in either, since S may cancel it. For a "disarm" that was saved after S, read that in place of W.
+
+- **A watchdog whose values nothing compares** must report while S is stuck, for however long. An output that reads both has then delivered N before anyone can know whether W fires.
+  If W's component is only stopped, N could wait for it there. But when both return, W must still follow S, which follows N. No comparison is reached, so no gate decides differently.
+  What a reader sees is the order in which the two were decided. To refuse that, `check` would have to refuse a watchdog wherever it shares a panel with another timer of its source.
+- **A pause that only the timers can end** lets all of them fire, or a full Body would stay full. Here a gate can take N before a "disarm", and the other way round it would take S after one.
+  Any component can be paused so. `check` could prevent it only by refusing every timer in front of a gate. `status` shows such a pause all the while.
+
+Among rivals that are moving, one that is due in the very same nanosecond is not waited for once it has reached a join behind the timer, since that join in turn waits for the timer.
+It counts only behind a stopped clock or device, since in any other case the join holds it, and it is stuck.
+
+**Tests.** The two tests of a watchdog that passes nothing, in `runner/ahead_gate_test.go`, failed before. Three more pin the cases in which a timer goes ahead, and one has a rival that is moving.
+The simulator's judge now checks every value at a comparison against the timers that went ahead of it.
