@@ -10,7 +10,7 @@ import (
 )
 
 func (m *Member) hello() msg.Hello {
-	h := msg.Hello{Condition: m.local.Condition, Stores: m.local.Replica != nil, Shaky: m.election.Shaky()}
+	h := msg.Hello{Condition: m.local.Condition, Stores: m.local.Replica != nil, Shaky: m.election.Shaky(), Screens: m.gateway.OpenScreens()}
 	if m.conditionSet {
 		addrs := append([]string{}, m.local.Condition.Addrs...)
 		h.Addrs = &addrs

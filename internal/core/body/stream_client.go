@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -172,6 +173,10 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case msg.DownTroubles:
 		troubles, ok := msg.Decode[record.Troubles](payload)
 		m.streamClient.troubles = troubles
+		return ok
+	case msg.DownScreens:
+		roster, ok := msg.Decode[screen.Roster](payload)
+		m.gateway.TakeRoster(roster)
 		return ok
 	case msg.DownPath:
 		next := func() bool { return in.More() && in.Bool() }

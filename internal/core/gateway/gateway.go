@@ -23,6 +23,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -62,6 +63,10 @@ type Gateway struct {
 	subscriptions map[uint64]*subscription
 	// stirred holds the subscriptions with something to tell the leader.
 	stirred []*subscription
+
+	// screens are those that this member serves, and roster is what the present leader stream has told of all.
+	screens []*Screen
+	roster  screen.Roster
 
 	// adrift is when the member last had a leader.
 	adrift time.Duration
@@ -265,6 +270,7 @@ func (g *Gateway) finish(op *operation, r msg.Reply) {
 // StreamLost puts everything unanswered back in the queue.
 func (g *Gateway) StreamLost(welcomed bool) {
 	g.leaderStream = nil
+	g.suspendScreens()
 	if welcomed {
 		g.adrift = g.member.Env.Now()
 	}

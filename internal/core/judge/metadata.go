@@ -82,6 +82,8 @@ type Metadata struct {
 	troubleEdits uint64
 	// Footprints has those of sources, oldest first. It is replaced, never modified.
 	Footprints []record.Footprint `json:"footprints,omitempty" since:"5"`
+	// Showings has one for each display that a screen has had. It is replaced, never modified.
+	Showings []record.Showing `json:"showings,omitempty" since:"6"`
 	// Told is from the last record.Tell. It is replaced, never modified.
 	Told []record.Told `json:"told,omitempty"`
 
@@ -269,6 +271,10 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 		return b.claim(c.Claim)
 	case c.Ack != nil:
 		return b.ack(c.Ack)
+	case c.Screens != nil:
+		return record.Result{}, b.moveDisplays(c.Screens)
+	case c.Shown != nil:
+		return b.noteShown(c.Shown)
 	case c.Counted != nil:
 		return record.Result{}, b.countLoss(c.Counted, true)
 	case c.Refused != nil:

@@ -118,10 +118,10 @@ func (l *Leader) outdated() bool {
 		return true
 	}
 	next, links := l.makePlan(view.Needed())
-	if !slices.Equal(next.Hosts, view.Plan.Hosts) || !reflect.DeepEqual(next.Refusals, view.Plan.Refusals) {
+	if !slices.Equal(next.Hosts, view.Plan.Hosts) || !reflect.DeepEqual(next.Refusals, view.Plan.Refusals) || !slices.Equal(next.Relays, view.Plan.Relays) {
 		return true
 	}
-	input := planner.Input{Components: l.speculative.Graph.Components, Previous: l.previous(links)}
+	input := planner.Input{Components: l.speculative.Graph.Components, Previous: l.previous(links), Showable: l.showable()}
 	for _, link := range links {
 		input.Candidates = append(input.Candidates, link.abilities(view.Member(link.host.Member)))
 	}

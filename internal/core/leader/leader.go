@@ -73,6 +73,7 @@ type Leader struct {
 	upkeep
 	troubleList
 	newsDesk
+	screens
 	replanner
 	commitStalls
 	reconfigurer
@@ -154,6 +155,7 @@ func (l *Leader) Poll() {
 	l.pollAway()
 	l.pollTroubles()
 	l.pollPlan()
+	l.pollScreens()
 	l.ReviewReturns()
 	l.pollNews()
 	l.pollReconfig()
@@ -217,7 +219,7 @@ func (l *Leader) tellView() {
 		}
 	}
 	l.adopt(l.told)
-	l.recheck, l.versionsDue, l.steward.Due, l.admissionDue, l.newsDue = true, true, 0, 0, 0
+	l.recheck, l.versionsDue, l.screensDue, l.steward.Due, l.admissionDue, l.newsDue = true, true, true, 0, 0, 0
 }
 
 // Noticed follows a change in what a peer announces.

@@ -81,10 +81,10 @@ func (l *Leader) troublesOfComponents() (list []news.Trouble) {
 			list = append(list, news.Trouble{Kind: t.Kind, Subject: t.Component, Cause: t.Cause, Text: text})
 		}
 	}
-	for _, refusal := range v.Plan.Refusals {
+	for _, refusal := range l.roster.Refusals(v, g) {
 		for _, c := range refusal.Components {
 			component := &g.Components[c]
-			list = append(list, news.Trouble{Kind: record.Refused, Subject: component.Name, Cause: refusal.Reason, Sleeper: l.onlySleepersOffer(v, component.Needs)})
+			list = append(list, news.Trouble{Kind: record.Refused, Subject: component.Name, Cause: refusal.Reason, Sleeper: slices.Contains(v.Plan.Relays, c) || l.onlySleepersOffer(v, component.Needs)})
 		}
 	}
 	return slices.DeleteFunc(list, func(t news.Trouble) bool { return g.HearsTroubles.Deaf[t.Subject] })

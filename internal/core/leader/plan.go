@@ -26,14 +26,14 @@ func (l *Leader) makePlan(holders view.Holders) (*view.Plan, []*streamServer) {
 	links := l.employable()
 	plan.Closers = l.closers(links)
 	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
-	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links)}
+	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links), Showable: l.showable()}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
 		input.Candidates = append(input.Candidates, link.candidate(v.Member(link.host.Member)))
 	}
 	plan.Cause = strings.Join(append(l.lostWithLeader(plan), l.causes...), "; ")
 	placement := planner.Place(input)
-	plan.Placement = make([]byte, len(graph.Components))
+	plan.Relays, plan.Placement = placement.Relays, make([]byte, len(graph.Components))
 	refusals := map[string]int{}
 	for c, on := range placement.On {
 		if on != planner.Refused {

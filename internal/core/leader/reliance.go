@@ -8,7 +8,7 @@ import (
 // reliance is worked out only when somebody asks, from what the members have said anyway.
 func (l *Leader) reliance() *query.Reliance {
 	r, links := &query.Reliance{}, l.employable()
-	input := planner.Input{Components: l.speculative.Graph.Components, Previous: l.previous(links)}
+	input := planner.Input{Components: l.speculative.Graph.Components, Previous: l.previous(links), Showable: l.showable()}
 	for _, link := range links {
 		member := l.speculative.View.Member(link.host.Member)
 		if input.Candidates = append(input.Candidates, link.abilities(member)); link.hello.Condition.MQTT && l.broker != nil && l.broker.InUse() {

@@ -72,6 +72,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	before, greeted := link.abilities(member), link.greeted
 	wentOutside := h.Condition.Outside && !link.hello.Condition.Outside
 	link.hello, link.greeted, l.steward.Due, l.newsDue = h, true, 0, 0
+	l.screensDue = true
 	l.noteDisks()
 	switch {
 	case member.Remote: // it is in no plan
@@ -130,6 +131,7 @@ func (l *Leader) reconsider(before *view.View) {
 		}
 	}
 	l.followSleepers(before)
+	l.followScreens(before)
 }
 
 // countsOn reports whether a member is among the plan's hosts.

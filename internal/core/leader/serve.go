@@ -169,7 +169,7 @@ func (link *streamServer) takeSubmit(operation uint64, text []byte) {
 	case err != nil:
 		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: fmt.Sprintf("the leader cannot read this request, and may run an older release of Bodyline: %v", err)}})
 	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules ||
-		command.ShelveSenders != nil || command.ForgetSenders != nil || command.KeepReports != nil || command.Inspect != nil || command.Disputed:
+		command.ShelveSenders != nil || command.ForgetSenders != nil || command.KeepReports != nil || command.Inspect != nil || command.Disputed || command.Screens != nil:
 		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: "only the leader makes such a record"}})
 	default:
 		if reason := link.leader.answersPassShare(&command); reason != "" {

@@ -143,6 +143,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 	if len(l.troubles) > 0 {
 		link.PutJSON(msg.DownTroubles, 0, l.troubles)
 	}
+	l.greetScreens(link)
 }
 
 // Drop ends a peer's leader stream. If the plan counts on it, the epoch ends too.
@@ -155,7 +156,7 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 		return
 	}
 	l.servers = slices.DeleteFunc(l.servers, func(other *streamServer) bool { return other == link })
-	link.closed, l.newsDue = true, 0
+	link.closed, l.newsDue, l.screensDue = true, 0, true
 	l.noteDisks()
 	l.closeFeeds(link)
 	if l.broker != nil {

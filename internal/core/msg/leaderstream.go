@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
@@ -80,6 +81,7 @@ const (
 	DownBrokerArrived // bytes of UpBroker that have come
 	DownReturn        // epoch; a briefing.Return, ahead of the start or DownHold that it is for
 	DownShelf         // that listing; orders for sealed blobs
+	DownScreens       // a screen.Roster
 )
 
 // Hello is what a leader needs to know to plan for a member.
@@ -91,6 +93,8 @@ type Hello struct {
 	ReplicaID uint64 `json:"seat,omitempty"`
 	// Shaky says that the member doubts its own links.
 	Shaky bool `json:"shaky,omitempty"`
+	// Screens are those that it serves. There are none before version 6.
+	Screens []screen.Open `json:"screens,omitempty"`
 }
 
 // Holdings is which blobs a member has synced.

@@ -3,6 +3,8 @@ package planner
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Place decides where each component runs, among at most 64 candidates. In order of importance:
@@ -29,7 +31,7 @@ func Place(in Input) Placement {
 			reasons[c] = p.refusal(c)
 		}
 	}
-	return Placement{On: p.on, Reasons: reasons}
+	return Placement{On: p.on, Reasons: reasons, Relays: slices.DeleteFunc(p.relays, func(c int) bool { return p.on[c] == Refused })}
 }
 
 // set holds candidates by position.
@@ -47,6 +49,7 @@ type placer struct {
 	Input
 	able       []set // by component: where it could run, given room
 	ranked     [ranks]set
+	relays     []int
 	open       set // candidates with room
 	load       []int
 	on         []int
@@ -86,6 +89,14 @@ func newPlacer(in Input) *placer {
 		p.able[c] = p.open &^ unable[component.Name]
 		for _, need := range component.Needs {
 			p.able[c] &= offering[need]
+		}
+		if _, showable := slices.BinarySearch(in.Showable, c); showable && p.able[c] == 0 {
+			p.able[c], p.relays = p.open&^unable[component.Name], append(p.relays, c)
+			for _, need := range component.Needs {
+				if shape.IsKindNeed(need) {
+					p.able[c] &= offering[need]
+				}
+			}
 		}
 		for _, link := range component.From {
 			if link.Component != c {

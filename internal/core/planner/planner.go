@@ -1,6 +1,6 @@
 // Package planner decides where components run. It is a pure function.
 //
-// A component goes only where its needs are met, and each that is refused has a reason. The caller passes at
+// A component goes only where its needs are met, by its host or by a screen, and each that is refused has a reason. The caller passes at
 // most 64 candidates, with only the offers that are real at present.
 package planner
 
@@ -50,6 +50,8 @@ type Input struct {
 	Silent []Candidate
 	// Previous has, for each component, the candidate that ran it last, or Refused.
 	Previous []int
+	// Showable lists, in order, the displays that a screen could show.
+	Showable []int
 }
 
 // Placement has an entry for each component.
@@ -58,4 +60,6 @@ type Placement struct {
 	On []int
 	// Reasons says why a component is refused, and is empty for the others.
 	Reasons []string
+	// Relays lists those of the Showable that are on a candidate without their needs, since none has them.
+	Relays []int
 }

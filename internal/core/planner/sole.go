@@ -17,7 +17,7 @@ func Soles(in Input) (soles []Sole) {
 	places := map[[2]string]int{}
 	for c, on := range in.Previous {
 		component := &in.Components[c]
-		if on == Refused {
+		if on == Refused || slices.Contains(in.Showable, c) {
 			continue
 		}
 		var unable []Candidate

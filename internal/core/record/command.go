@@ -74,6 +74,9 @@ type Command struct {
 	// Unconfirmed tells of such values whose devices may have sent them again.
 	Unconfirmed *Unconfirmed `json:"unconfirmed,omitempty" since:"6"`
 	Conclude    *Conclude    `json:"conclude,omitempty" since:"6"`
+	// Screens moves displays between screens, which takes no plan. Shown comes from one of them.
+	Screens []ScreenMove `json:"screens,omitempty" since:"6"`
+	Shown   *Shown       `json:"shown,omitempty" since:"6"`
 	// BrokerAccess is outside the chain, which any watcher may read.
 	BrokerAccess *BrokerAccess `json:"broker_access,omitempty"`
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
@@ -238,6 +241,8 @@ type Result struct {
 	Changes []Change `json:"changes,omitempty"`
 	// Inspect is that of a Barrier.
 	Inspect *Inspect `json:"-"`
+	// Showing answers Shown.
+	Showing *Showing `json:"showing,omitempty" since:"6"`
 	// Dismissed answers Dismiss.
 	Dismissed Troubles `json:"dismissed,omitempty"`
 }

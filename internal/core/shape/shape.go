@@ -7,6 +7,7 @@ package shape
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/version"
@@ -108,6 +109,8 @@ type Component struct {
 	Twin bool `json:"twin,omitempty" since:"5"`
 	// IfStuck is the attribute if_stuck.
 	IfStuck IfStuck `json:"if_stuck,omitempty" since:"6"`
+	// Prefers has the names and offers of the screens that a display goes to first, the best first.
+	Prefers []string `json:"prefers,omitempty" since:"6"`
 	// Presents is set if its state tells what its main port stands at, and Passes if that port repeats
 	// its input once its timers have run out. A Plain component has no timers, and any host can run it.
 	Presents bool `json:"presents,omitempty"`
@@ -158,6 +161,15 @@ func (c *Component) KindNeed() string {
 	}
 	return ""
 }
+
+// IsKindNeed reports whether a need stands for the code of a custom kind.
+func IsKindNeed(need string) bool { return strings.HasPrefix(need, "kind:") }
+
+// Display is the kind of the outputs that screens show, and the capability that those need.
+const Display = "display"
+
+// IsDisplay reports whether the component is one of those.
+func (c *Component) IsDisplay() bool { return c.Edge == Output && c.Kind == Display }
 
 // TellsByKind reports whether it takes the code of a custom kind to tell the component's present value.
 func (c *Component) TellsByKind() bool { return c.Presents && !c.StateIsPresent && c.KindNeed() != "" }

@@ -8,6 +8,12 @@ const (
 	BrowserPrefix = "browser:"
 )
 
+// FamilyRole is the Role of a token that may only use the tiles that are for its person.
+const FamilyRole = "family"
+
+// ScreenName is what reports and programs call a token's screen.
+func (t *Token) ScreenName() string { return strings.TrimPrefix(t.Name, PersonPrefix) }
+
 // IsSignIn reports whether a token's name is a browser's.
 func IsSignIn(name string) bool {
 	return strings.HasPrefix(name, PersonPrefix) || strings.HasPrefix(name, BrowserPrefix)

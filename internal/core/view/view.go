@@ -156,6 +156,8 @@ type Token struct {
 	Role   string `json:"role,omitempty"`
 	Scope  *Scope `json:"scope,omitempty"`
 	Issuer Issuer `json:"issuer,omitzero"`
+	// Offers is set for the sign-in of a screen.
+	Offers []string `json:"offers,omitempty" since:"6"`
 }
 
 // Settings are the owner's choices for the whole Body.
@@ -208,6 +210,8 @@ type Plan struct {
 	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
 	Placement []byte    `json:"placement,omitempty"`
 	Refusals  []Refusal `json:"refusals,omitempty"`
+	// Relays lists, in order, the displays that only a screen can show. Their hosts just keep their values.
+	Relays []int `json:"relays,omitempty" since:"6"`
 	// Cause says why this epoch opened.
 	Cause string `json:"cause,omitempty"`
 	// Retiming is set if the Body's time starts afresh, is set back or takes a step with this epoch.

@@ -101,6 +101,7 @@ func (b *builder) runKind() component.Processor {
 func (b *builder) finish(processor component.Processor) {
 	b.readEdits(processor)
 	b.readChoice()
+	b.readPreference()
 	b.describeTopics()
 	for _, name := range b.unread() {
 		reject(b.d.block.Body.Attributes[name].NameRange, "%s has no attribute %q%s", b.d.Kind, name, expr.Suggest(name, b.known))
