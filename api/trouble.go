@@ -14,6 +14,7 @@ const (
 	Copied            TroubleKind = "copy"        // two running hosts have one member's key
 	OldImage          TroubleKind = "old-image"   // a member ran apart from an old disk image, and has stopped
 	UnconfirmedMember TroubleKind = "unconfirmed" // a removed device let members in, and the owner has not said whose they are
+	Disputed          TroubleKind = "disputed"    // the remote holder says that a disk or history at home is wrong
 	Barred            TroubleKind = "barred"      // this host may not dial a member at any of its addresses
 	NoMajority        TroubleKind = "no-majority" // this host cannot get work saved
 	BadDisk           TroubleKind = "disk"        // this host's copy of the log is out of use

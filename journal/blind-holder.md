@@ -51,6 +51,25 @@ Until the first base has come, the loss of a holder at home stops the Body. So d
 | Note a counter while the laptop is shunned, or pledge to shun it | Both are safe, and would take a lone server from 1.28% to about 0.43%. A plain Pi has no counter, and a pledge stops a majority while the co-op is away. Neither is built. |
 | Two voters, the server and the co-op | That gives 0.34%, but the death of either ends the Body. |
 
+## False greetings
+
+The home took the holder's greeting as it takes a member's. A test that falsifies one field at a time stopped a Body of two sound holders with nine lies of twelve: a fork, another history in three forms, a later version, an unseen boot of either disk, and two kinds of term.
+Most of those stops were for good. A lie to a laptop did the same, since that passed it on as its own, and so did a raised term in Raft's answers.
+
+| Rule | Why |
+|---|---|
+| A greeting that speaks against this member, or against one at work beside it, is taken as that of an absent member. | To drop all of it is a cut link, which is safe. To count the holder and ignore only its marks would not be. |
+| That holds for a rebooted member too. | It then gets no answer and waits, as an image should, and the owner can still vouch. To believe it would let one greeting after a power cut condemn both disks. |
+| Only a candidate or a leader learns marks from it. | They alone count its vote or its syncs. Any other member would launder the lie. |
+| Its terms count only while a holder at home is out of touch, and never past 2⁶². | It never stands, so it has no term that the home lacks. With three voters it never needs a second round of its roll call either. |
+
+A first design kept the holder's marks apart as hearsay, and let the accused go on. It was dropped on paper, since a leader that has won with that vote must refuse the old boot.
+
+What remains cannot be told from the truth. While a holder at home is away, the co-op can say that it has seen a later boot of that disk, which is then refilled. If it falls silent meanwhile, the Body needs `recover`, as after a real image and a real loss.
+There are two costs. Under `holders one`, an image of the holder no longer stops when it meets the co-op, but shows the trouble `disputed`. And a co-op that has met a clone, which nobody at home has, stays out until it is enrolled again.
+
+Ten stories with a blind holder were then played with 120 seeds each. Only seeds 71, 75 and 88 of `lone-server-dies-at-night` failed, as they do without these rules: that story waits in vain for a base, which we have not traced. The search of all states was not repeated with these rules.
+
 ## What is left
 
 Promise 4 holds if hosts reach each other through one member, and a readable holder was such a member. A blind one passes nothing on, so of two hosts that reach only it, one is left out of the plan.

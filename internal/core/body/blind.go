@@ -66,3 +66,12 @@ func (m *Member) hidesNothing(p *peers.Peer) bool {
 	r := m.local.Replica
 	return r != nil && (g.End.Index != 0 || !g.Started) && !r.Last().Before(g.Last)
 }
+
+// deposesBlindly reports whether a blind holder's message to the replica has a later term, of which the home has no need.
+func (m *Member) deposesBlindly(p *peers.Peer, message []byte) bool {
+	if !p.Blind {
+		return false
+	}
+	term := replica.TermOf(message)
+	return term > m.local.Replica.Term() && !m.peers.HeedsTerm(p, term)
+}

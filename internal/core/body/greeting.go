@@ -32,6 +32,34 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if first {
 		p.Begin(boot, m.local.Now)
 	}
+	m.heed(p, g, answer, first)
+}
+
+// reviewDispute hears a blind holder's greeting again once it no longer speaks against a member at work.
+func (m *Member) reviewDispute() {
+	for _, p := range m.peers.All {
+		if p.Disputed != nil && m.check.Dispute(p, p.Disputed) == "" {
+			m.heed(p, *p.Disputed, true, false)
+		}
+	}
+}
+
+// doubtBlind is the converse, for a member that may stand for election and would then believe the greeting.
+func (m *Member) doubtBlind() {
+	for _, p := range m.peers.All {
+		if p.Blind && p.Present() && m.check.Dispute(p, &p.Greeting) != "" {
+			m.heed(p, p.Greeting, true, false)
+		}
+	}
+}
+
+// heed acts on the latest greeting of a contact.
+func (m *Member) heed(p *peers.Peer, g msg.Greeting, answer, first bool) {
+	if p.Disputed, p.Dispute = nil, ""; p.Blind {
+		if p.Dispute = m.check.Dispute(p, &g); p.Dispute != "" {
+			p.Disputed, g = new(g), g.Unheeded()
+		}
+	}
 	before, replicaID := p.Greeting, p.ReplicaID
 	p.Greeting, p.WallOffset, p.TimeOffset = g, timing.Offset(g.Wall, m.local.Now), timing.Offset(g.Time, m.local.Now)
 	if g.Leading != before.Leading {

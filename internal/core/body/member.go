@@ -145,6 +145,7 @@ func (m *Member) Poll() (next time.Duration) {
 	greetings := m.greetings
 	m.watchWall()
 	m.router.Poll()
+	m.reviewDispute()
 	m.check.Poll()
 	if m.handBack(); m.local.Stopped {
 		return m.local.Next

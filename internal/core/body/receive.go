@@ -124,8 +124,8 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	switch kind {
 	case msg.KindReplica:
 		// The greeting from a new replica id can overtake what the old one acknowledged, which must not count for it.
-		if in.Uint() == p.ReplicaID && m.local.Replica != nil {
-			m.local.Replica.Receive(p.ReplicaID, in.Rest())
+		if from, content := in.Uint(), in.Rest(); from == p.ReplicaID && m.local.Replica != nil && !m.deposesBlindly(p, content) {
+			m.local.Replica.Receive(p.ReplicaID, content)
 		}
 	case msg.KindToLeader:
 		if m.leader != nil { // otherwise the member will see from a greeting that this is not the leader

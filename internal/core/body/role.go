@@ -39,7 +39,8 @@ func (m *Member) pollElection() {
 		m.election.Reset()
 		return
 	}
-	if m.election.Poll() {
+	if m.doubtBlind(); m.election.Poll() {
+		m.check.RecollectBlind()
 		m.announce() // ahead of the request for votes, or a voter would take itself for free in the new term
 	}
 	m.advance()

@@ -71,6 +71,8 @@ type Status struct {
 	Removed, Forked bool
 	// Strays has, by name, the members that have stopped because they ran alone from an old disk image. It may have this one.
 	Strays map[string]msg.Stray
+	// Dispute is what the remote holder claims against the home, which therefore does without it.
+	Dispute string
 	// Split says that the holders' states differ, and that only the owner can choose among them.
 	Split bool
 	// Address is zero if the Body has none.
@@ -90,6 +92,9 @@ func (m *Member) Status() Status {
 	s.Reaches, s.Strays, s.Address = m.peers.Links(v), m.strays(), m.addressStatus()
 	for _, member := range v.Members {
 		p := m.peers.ByKey(member.Key)
+		if p != nil && p.Blind {
+			s.Dispute = p.Dispute
+		}
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			if s.Up = append(s.Up, member.ID); p != nil {
 				s.Noticed = max(s.Noticed, p.Greeting.Noticed)

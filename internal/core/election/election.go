@@ -215,7 +215,7 @@ func (e *Election) rival(p *peers.Peer) bool { return p.Greeting.Standing == e.s
 func (e *Election) stand() {
 	m, term := e.member, e.member.Replica.Term()
 	for _, p := range e.peers.All {
-		if p.ReplicaID != 0 {
+		if p.ReplicaID != 0 && e.peers.HeedsTerm(p, p.Greeting.Term) {
 			term = max(term, p.Greeting.Term)
 		}
 	}

@@ -27,6 +27,11 @@ func (g *Greeting) FromBlind(v *view.View) Greeting {
 	return taken
 }
 
+// Unheeded returns a greeting of the same contact from a member that takes no part.
+func (g *Greeting) Unheeded() Greeting {
+	return Greeting{Presence: Presence{Versions: g.Versions, Blind: g.Blind, Absent: true}, Number: g.Number, Challenge: g.Challenge, Heard: g.Heard, View: g.View}
+}
+
 func (g *Greeting) aboutDisk() Greeting {
 	return Greeting{
 		Presence: Presence{

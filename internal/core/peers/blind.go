@@ -40,3 +40,14 @@ func (s *Set) homeDiffers() bool {
 		return p.Greeting.Dissent != 0 && !p.Greeting.Overruled && s.member.View().Holders.Votes(p.ReplicaID)
 	})
 }
+
+// lastBlindTerm leaves the home more terms than it can ever use, whichever a blind holder names.
+const lastBlindTerm = 1 << 62
+
+// HeedsTerm reports whether a term that a peer names may raise this member's. A blind holder never stands for election,
+// so it has nothing to add while all the holders at home are in touch.
+func (s *Set) HeedsTerm(p *Peer, term uint64) bool {
+	v := s.member.View()
+	away := func(replicaID uint64) bool { return !v.Blinded(replicaID) && !s.Ready(replicaID) }
+	return !p.Blind || term <= lastBlindTerm && (slices.ContainsFunc(v.Holders.Voters, away) || slices.ContainsFunc(v.Holders.Outgoing, away))
+}

@@ -25,6 +25,9 @@ type Peer struct {
 	// Resumed is set if the last contact was with the same boot, so that only the link had failed.
 	Resumed  bool
 	Greeting msg.Greeting
+	// Disputed is a blind holder's last greeting while that is not believed, and Dispute says what it claims. Greeting is then an absent member's.
+	Disputed *msg.Greeting
+	Dispute  string
 	// ReplicaID is the one whose Raft messages are accepted from this peer, or 0.
 	ReplicaID  uint64
 	WallOffset time.Duration
@@ -84,7 +87,7 @@ func (p *Peer) Lose(now time.Duration) {
 		p.Stumble(now)
 	}
 	p.Boot, p.Greeted, p.Greeting, p.ReplicaID, p.Diverges = 0, false, msg.Greeting{}, 0, false
-	p.KeptAt, p.Answered = 0, msg.RollAnswer{}
+	p.KeptAt, p.Answered, p.Disputed, p.Dispute = 0, msg.RollAnswer{}, nil, ""
 	p.probe.out, p.probe.quickest = false, 0 // the next contact may go another way
 	p.Heard, p.opening, p.ended = 0, 0, p.ended+1
 }

@@ -37,6 +37,15 @@ func IsBallot(message []byte) bool {
 	return kind == kindRaft && (raft == pb.MsgVote || raft == pb.MsgVoteResp)
 }
 
+// TermOf returns the term of a message of Raft's, and 0 for any other.
+func TermOf(message []byte) uint64 {
+	in := wire.NewReader(message)
+	if kind, _, _, term := in.Uint(), in.Uint(), in.Uint(), in.Uint(); kind == kindRaft {
+		return term
+	}
+	return 0
+}
+
 func (r *Replica) transmit(message *pb.Message) {
 	if !r.Owner.Reaches(message.GetTo()) {
 		if r.leading != 0 {

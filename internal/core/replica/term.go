@@ -46,6 +46,11 @@ func (r *Replica) Resign() {
 	}
 }
 
+// Follows reports whether the replica neither leads nor is a candidate.
+func (r *Replica) Follows() bool {
+	return r.node == nil || r.node.BasicStatus().RaftState == raft.StateFollower
+}
+
 // DistrustVote ends a campaign that has counted the vote of a replica, which may have forgotten that vote and give it again.
 func (r *Replica) DistrustVote(replicaID uint64) {
 	if !slices.Contains(r.backers, replicaID) {

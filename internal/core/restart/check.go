@@ -85,8 +85,9 @@ func (c *Check) Examine(p *peers.Peer) (tell bool) {
 
 // Recollect takes a peer's word on the boots of the others. A member that has answered a reboot greets a candidate
 // before it votes for it, so no term is won with both that vote and one that the rebooted disk may have forgotten.
+// Only a candidate or leader needs a blind holder's word, so no other takes it, and passes it on as its own.
 func (c *Check) Recollect(from *peers.Peer) {
-	if c.member.Replica == nil || from.Diverges {
+	if c.member.Replica == nil || from.Diverges || from.Blind && c.member.Replica.Follows() {
 		return
 	}
 	view := c.member.View()

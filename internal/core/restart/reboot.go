@@ -28,7 +28,7 @@ func (c *Check) Poll() {
 		c.owner.TookReplicaID()
 	}
 	for _, p := range c.peers.All {
-		if p.Greeting.NewTerm > r.Term() && p.ReplicaID != 0 && r.ReplicaID() != 0 {
+		if p.Greeting.NewTerm > r.Term() && p.ReplicaID != 0 && r.ReplicaID() != 0 && c.peers.HeedsTerm(p, p.Greeting.NewTerm) {
 			r.RaiseTerm(p.Greeting.NewTerm)
 		}
 	}

@@ -31,6 +31,12 @@ func troubles(s body.Status, links dials, program *body.Program) []api.Trouble {
 		list = append(list, api.Trouble{Kind: api.Copied, Count: 1, Summary: summary, Advice: stopTheCopy})
 	}
 	list = append(append(list, strays(s)...), outdated(s)...)
+	if s.Dispute != "" {
+		list = append(list, api.Trouble{
+			Kind: api.Disputed, Count: 1, Summary: "the remote holder does not count, since it says that " + s.Dispute,
+			Advice: "if a disk was restored or cloned, do not vouch: stop that host, and let another holder go on or recover the remote holder's copy; otherwise remove the remote holder",
+		})
+	}
 	if !s.Majority && s.Needs == 0 {
 		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
 		lack := api.Trouble{Kind: api.NoMajority, Count: 1, Summary: "no majority: " + reason}

@@ -27,6 +27,9 @@ import (
 
 // machine is a computer with a host's folder on it. It outlasts its processes.
 type machine struct {
+	// alter, if set, changes each message that it sends.
+	alter func(to ident.Key, message []byte) []byte
+
 	*world
 	number int
 	name   string
@@ -238,6 +241,9 @@ func (p *process) Random() uint64 { return p.random.Uint64() }
 func (p *process) Send(to ident.Key, message []byte, lane wire.Lane) {
 	if to == stranger {
 		p.checker.Report(history.Intruder, "%s sent a message to a stranger", p.name)
+	}
+	if p.alter != nil {
+		message = p.alter(to, message)
 	}
 	if e := p.channels[to]; e != nil {
 		p.watchSecrets(e.peer.process.machine, message)
