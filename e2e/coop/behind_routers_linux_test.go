@@ -2,7 +2,6 @@ package coop
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,17 +10,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab"
-	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
-
-// rebootable gives a machine a memory that reboot can empty.
-func rebootable(m Machine) Machine {
-	Launchers.Store(m.Dir, slices.Concat([]string(m.Namespace), []string{"env", "BODYLINE_CONDITIONS=" + lab.ConditionsFile(m.Dir), os.Args[0]}))
-	m.Conditions = map[string]any{}
-	m.OnBoard("")
-	return m
-}
 
 // servedHome is a server, a Pi and a laptop that sleeps, with the co-op as relay, operator and third holder.
 type servedHome struct {
@@ -32,16 +21,13 @@ type servedHome struct {
 
 func hasMargin(s bodyline.Status) bool { return s.Settled && s.Survives == 1 }
 
-func servedBy(h House, coop Machine, relay, operator, signingKey string) servedHome {
-	const all = "storage,sensor,display"
+func servedBy(h *house, o *office, name, signingKey string) servedHome {
 	t := h.T
-	server, pi, laptop, gadget := rebootable(h.Plug("server", 2)), rebootable(h.Plug("pi", 3)), rebootable(h.Plug("laptop", 4)), h.Plug("gadget", 5)
-	server.Found(all).Do("set", "relay", relay)
-	pi.Join(server.Device, all)
-	server.AwaitRelays()
-	coop.Do("join", strings.TrimSpace(server.Do("invite", "--remote")), "--name", "coop", "--offer", "storage")
+	server, pi, laptop, gadget := h.mains("server"), h.mains("pi"), h.mains("laptop"), h.mains("gadget")
+	pi.Join(server.Found(everything), everything)
+	o.enrol(name, server.Device)
 	server.HeldBy("server", "pi", "coop")
-	laptop.WithBattery().Join(server.Device, all)
+	laptop.WithBattery().Join(server.Device, everything)
 	server.Do("deploy", Sums)
 	for _, m := range []Machine{server, pi, laptop} {
 		m.AwaitRelays()
@@ -49,8 +35,7 @@ func servedBy(h House, coop Machine, relay, operator, signingKey string) servedH
 	}
 	laptop.Host.Stop()
 	server.Await("a margin", hasMargin)
-	admitted := Fetch[struct{ Addr, Key string }](t, "coop", "admit", operator, "--dir", server.Dir)
-	Succeed(t, "coop", "add", admitted.Addr, admitted.Key, "--operator", coop.Dir+"/operator", "--dir", coop.Dir)
+	server.Do("coop", "admit", o.operator)
 
 	device := []string{"--dir", gadget.Dir, "--addr", h.Network + ".2:7447", "--token", Fetch[api.Token](t, "token", "issue", "gadget", "--dir", server.Dir).Token}
 	values := StartFlow(t, 20*time.Millisecond, device, device)
@@ -59,31 +44,38 @@ func servedBy(h House, coop Machine, relay, operator, signingKey string) servedH
 }
 
 func TestACoopHoldsUpgradesAndBacksUpHomesBehindTheirRouters(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	internet, maker := NewLAN(t), NewSigner(t)
-	maple, birch := internet.House("maple", "203.0.113.10", "192.168.1"), internet.House("birch", "203.0.113.20", "192.168.1")
-	coop, relay := internet.Plug("coop", "203.0.113.1"), RelayOn(internet.Plug("relay", "203.0.113.2").Device, "--open").Relay
-	coop.Run("--listen", coop.Listen).Do("upgrade", "trust", maker.Key)
-	operator := []string{"--operator", coop.Dir + "/operator", "--dir", coop.Dir}
-	key := Fetch[struct{ Key string }](t, append([]string{"coop", "init"}, operator...)...).Key
-	home, neighbour := servedBy(maple, coop, relay, key, maker.Key), servedBy(birch, coop, relay, key, maker.Key)
+	town, maker := newTown(t), NewSigner(t)
+	maple, coop, operator := town.house("maple"), town.office, town.with()
+	coop.Do("upgrade", "trust", maker.Key)
+	home, neighbour := servedBy(maple, coop, "maple", maker.Key), servedBy(town.house("birch"), coop, "birch", maker.Key)
 	server, pi, values := home.server, home.pi, home.values
 
 	// While the laptop sleeps, the home outlives the death of either host, and a power cut.
-	for _, m := range []Machine{server, pi} {
-		m.Kill()
+	answersAfter := func(fault string, cause func()) {
+		began := time.Now()
+		cause()
 		values.CatchUp()
+		took := time.Since(began)
+		if t.Log("the lamp answered", took, "after", fault); took > 10*time.Second {
+			t.Errorf("that is over 10 s")
+		}
+	}
+	answersAfter("a pulled plug", func() { server.Kill(); server.Reboot() })
+	server.Await("its return", hasMargin)
+	for _, m := range []Machine{server, pi} {
+		answersAfter("the death of "+m.Name, m.Kill)
 		Eventually(t, "the operator's list to miss "+m.Name, func() bool {
 			listed := strings.Fields(Attempt(t, "", append([]string{"coop", "list"}, operator...)...).Stdout)
 			return slices.Contains(listed, "2/4") && !slices.Contains(listed, "ok")
 		})
 		m.Reboot().Await("its return", hasMargin)
 	}
-	KillTogether(server.Device, pi.Device)
-	server.Reboot()
-	pi.Reboot().Await("the end of the power cut", hasMargin)
-	values.CatchUp()
+	answersAfter("a power cut", func() {
+		KillTogether(server.Device, pi.Device)
+		server.Reboot()
+		pi.Reboot()
+	})
+	pi.Await("the end of the power cut", hasMargin)
 
 	// Every host takes the release, the co-op's own too, and the laptops when they wake.
 	release := maker.Release("v1.1.0", "exec BODYLINE")
@@ -117,7 +109,7 @@ func TestACoopHoldsUpgradesAndBacksUpHomesBehindTheirRouters(t *testing.T) {
 	for _, m := range []Machine{server, pi, home.laptop} {
 		m.Kill()
 	}
-	heir := maple.Plug("heir", 6)
+	heir := maple.mains("heir")
 	heir.Do("recover", place, "--identity", identity, "--offer", "storage,sensor,display")
 	const mark = -1_000_000_000
 	heir.Run().Send("numbers", fmt.Sprint(mark))

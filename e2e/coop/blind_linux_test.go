@@ -22,27 +22,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
-const everything = "storage,sensor,display"
-
 // keeping is the sums program, with an output at which texts wait.
 func keeping(t *testing.T, remark string) string {
 	return Read(t, Sums) + fmt.Sprintf("# %s\ninput \"texts\" { type = string }\noutput \"kept\" { from = texts }\n", remark)
-}
-
-// enrolRemote joins and runs a host 20 ms away.
-func enrolRemote(coop, inviter *Device) *Device {
-	coop.Impose("link", "20ms")
-	coop.Enrol(strings.TrimSpace(inviter.Do("invite", "--remote")), "storage")
-	return coop.Run()
-}
-
-// scheduleBackups gives the Body a backup key, and returns its file.
-func scheduleBackups(holder *Device) (key string) {
-	key, recipient := BackupKey(holder.T)
-	folder := holder.T.TempDir()
-	holder.Do("folder", "add", folder)
-	holder.Do("backup", "schedule", folder, "--recipient", recipient)
-	return key
 }
 
 func sendText(d *Device, line string) {
@@ -133,12 +115,12 @@ func (s secrets) requireHidden(coop *Device) {
 }
 
 func TestTheCoopHasNothingThatItCouldRead(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	server := Mains(t, word()).Found(everything)
-	pi := Mains(t, word()).Join(server, everything)
+	o, house := oneHouse(t)
+	server := house.mains(word()).Found(everything)
+	pi := house.mains(word()).Join(server, everything)
 	before, early := plant(server)
-	coop := enrolRemote(Mains(t, "coop"), server)
+	o.enrol("maple", server)
+	coop := o.Device
 	server.Await("a margin", hasMargin)
 	pi.Kill() // so that nothing is saved without the co-op
 	server.AwaitAway(pi.Name)
@@ -159,18 +141,13 @@ func TestTheCoopHasNothingThatItCouldRead(t *testing.T) {
 	after.requireHidden(coop)
 }
 
-func sealedCopy(coop *Device) (file string, bytes int64) {
-	file = filepath.Join(coop.T.TempDir(), "sealed")
-	return file, Fetch[struct{ Bytes int64 }](coop.T, "backup", file, "--dir", coop.Dir).Bytes
-}
-
 func TestALaptopWakesToAllThatADeadServerSavedWithTheCoop(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	server := Mains(t, "server").Found(everything)
-	laptop := Portable(t, "laptop").Join(server, everything)
+	o, house := oneHouse(t)
+	server := house.mains("server").Found(everything)
+	laptop := house.mains("laptop").WithBattery().Join(server, everything)
 	server.Deploy(keeping(t, ""))
-	coop := enrolRemote(Mains(t, "coop"), server)
+	o.enrol("maple", server)
+	coop := o.Device
 	server.Await("a margin", hasMargin)
 	laptop.AwaitUp("server", "coop")
 	laptop.Freeze()
@@ -213,14 +190,18 @@ func TestALaptopWakesToAllThatADeadServerSavedWithTheCoop(t *testing.T) {
 }
 
 func TestAReadableRemoteHolderGoesBlindUnderLoad(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	server, pi, coop := Mains(t, "server"), Mains(t, "pi"), Mains(t, "coop")
+	o, house := oneHouse(t)
+	server, pi, coop := house.mains("server").Device, house.mains("pi").Device, o.Device
+	coop.Host.Stop()
 	for _, d := range []*Device{server, pi, coop} {
 		d.Impose("ceiling", 5)
 	}
 	pi.Join(server.Found(everything), everything)
-	enrolRemote(coop, server)
+	// This is how a co-op came to hold before it could enrol a home.
+	coop.Run()
+	o.Do("relay", "admit", Fetch[api.Relays](t, "set", "relay", o.relayName, "--dir", server.Dir).Relays[0].Home)
+	server.AwaitRelays()
+	coop.Do("join", strings.TrimSpace(server.Do("invite", "--remote")), "--name", "coop")
 	before, early := plant(server)
 	server.Await("a margin", hasMargin)
 	AwaitBlobs(t, coop.Dir, 1)
@@ -238,7 +219,7 @@ func TestAReadableRemoteHolderGoesBlindUnderLoad(t *testing.T) {
 	if values.CatchUp(); !slices.Contains(BlobFiles(coop.Dir), readable) {
 		t.Fatal("the readable copy went before the household had a backup key")
 	}
-	scheduleBackups(server)
+	o.enrol("maple", server)
 	Eventually(t, "a sealed large value in place of the readable one", func() bool {
 		files := BlobFiles(coop.Dir)
 		return len(files) == 1 && files[0] != readable

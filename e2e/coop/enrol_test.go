@@ -17,17 +17,39 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
+const everything = "storage,sensor,display"
+
+// scheduleBackups gives the Body a backup key, and returns its file.
+func scheduleBackups(holder *Device) (key string) {
+	key, recipient := BackupKey(holder.T)
+	folder := holder.T.TempDir()
+	holder.Do("folder", "add", folder)
+	holder.Do("backup", "schedule", folder, "--recipient", recipient)
+	return key
+}
+
+func sealedCopy(coop *Device) (file string, bytes int64) {
+	file = filepath.Join(coop.T.TempDir(), "sealed")
+	return file, Fetch[struct{ Bytes int64 }](coop.T, "backup", file, "--dir", coop.Dir).Bytes
+}
+
+// recovering is the command that founds a new device's Body from a file.
+func recovering(d *Device, file string, flags ...string) []string {
+	return slices.Concat([]string{"recover", file, "--name", d.Name, "--offer", everything, "--listen", d.Listen}, flags, []string{"--dir", d.Dir})
+}
+
 // office is a co-op's machine: a holder, and a relay and an operator's key in the same folder.
 type office struct {
 	*Device
-	relay    *Device
-	operator string
+	relay *Device
+	// relayName is as a home names the relay, and operator is the key that it may admit.
+	relayName, operator string
 }
 
 func openOffice(holder *Device, relayAt string) *office {
 	o := &office{Device: holder, relay: &Device{T: holder.T, Dir: holder.Dir, Listen: relayAt}}
 	holder.Run("--listen", holder.Listen)
-	RelayOn(o.relay)
+	o.relayName = RelayOn(o.relay).Relay
 	o.operator = Fetch[struct{ Key string }](o.T, o.with("coop", "init")...).Key
 	return o
 }
@@ -74,7 +96,7 @@ func (o *office) admitted() int {
 	return len(Fetch[struct{ Homes []any }](o.T, "relay", "list", "--dir", o.Dir).Homes)
 }
 
-// pair is a home of two hosts that let no connection in but each other's, and has saved the numbers 1 to 3.
+// pair is a home of two hosts that has saved the numbers 1 to 3.
 func pair(t *testing.T) (server, pi *Device) {
 	server = Mains(t, "server").Found(everything)
 	pi = Mains(t, "pi").Join(server, everything)
@@ -92,8 +114,8 @@ func (o *office) requireRecovery(key string, server, pi *Device) (heir *Device) 
 	SendNumbers(o.T, server.Dir, 4, 4)
 	server.Kill()
 	file, _ := sealedCopy(o.Device)
-	heir, command := recovering(o.T, file, "--identity", key)
-	Succeed(o.T, command...)
+	heir = Mains(o.T, "heir")
+	Succeed(o.T, recovering(heir, file, "--identity", key)...)
 	ReceiveSums(o.T, heir.Run().Dir, 1, 4)
 	return heir
 }
@@ -192,7 +214,7 @@ func TestACodeMakesTheCoopNothingButItsOwnBodysRemoteHolder(t *testing.T) {
 	refuses("this member's own", api.HomeRequest{Body: own, Invite: oaks.Code()})
 	refuses("is no home", api.HomeRequest{Body: own, Home: "../key.pem"})
 
-	elm.Do("set", "relay", oak.AwaitRelays()[0].Relay)
+	elm.Do("set", "relay", o.relayName)
 	o.Do("relay", "admit", Fetch[api.Relays](t, "set", "relay", "--dir", elm.Dir).Relays[0].Home)
 	elm.AwaitRelays()
 	refuses("only as a remote holder", api.HomeRequest{Body: own, Invite: elm.Invite()})

@@ -1,8 +1,6 @@
 package disk
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -19,7 +17,7 @@ func TestAnEarlyImageOfARemovedFounderStops(t *testing.T) {
 	a.Do("deploy", Sums)
 	SendNumbers(t, a.Dir, 1, 3)
 	a.Host.Stop()
-	restore := takeImageWithIdentity(a)
+	restore := a.TakeImageWithIdentity()
 	a.Run()
 	b := Mains(t, "b").Join(a, "storage,sensor,display")
 	Mains(t, "c").Join(a, "storage")
@@ -29,15 +27,4 @@ func TestAnEarlyImageOfARemovedFounderStops(t *testing.T) {
 	a.Reboot().Await("the image to stop", func(s bodyline.Status) bool { return !s.Majority && strings.Contains(s.Reason, "image") })
 	SendNumbers(t, b.Dir, 4, 6)
 	ReceiveSums(t, b.Dir, 1, 6)
-}
-
-// takeImageWithIdentity is takeImage for the host's identity folder too.
-func takeImageWithIdentity(d *Device) (restore func()) {
-	restoreData, identity, image := d.TakeImage(), filepath.Join(d.Dir, "identity"), filepath.Join(d.T.TempDir(), "identity")
-	Must(d.T, os.CopyFS(image, os.DirFS(identity)))
-	return func() {
-		restoreData()
-		Must(d.T, os.RemoveAll(identity))
-		Must(d.T, os.Rename(image, identity))
-	}
 }

@@ -22,7 +22,7 @@ func earlyImage(t *testing.T, home LAN, first Machine) (other Machine, restart f
 	first.Do("deploy", Sums)
 	SendNumbers(t, first.Dir, 1, 3)
 	first.Host.Stop()
-	restore := takeImageWithIdentity(first.Device)
+	restore := first.TakeImageWithIdentity()
 	first.Run()
 	other = home.Plug("b", "192.0.2.2")
 	other.Join(first.Device, "storage,sensor,display")

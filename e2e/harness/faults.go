@@ -36,7 +36,8 @@ func (d *Device) Outlive(other *Device) {
 // Freeze returns once the host's process has stopped. It goes on when the test ends.
 func (d *Device) Freeze() {
 	d.Signal(syscall.SIGSTOP)
-	d.T.Cleanup(func() { d.Signal(syscall.SIGCONT) })
+	frozen := d.Host.Cmd.Process
+	d.T.Cleanup(func() { _ = frozen.Signal(syscall.SIGCONT) }) // It may have been killed since.
 	_, err := syscall.Wait4(d.Host.Cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
 	Must(d.T, err)
 }
@@ -84,6 +85,17 @@ func (d *Device) TakeImage() (restore func()) {
 		}
 		Must(d.T, os.CopyFS(store, os.DirFS(filepath.Join(image, "files"))))
 		Must(d.T, os.Rename(filepath.Join(image, "manifest"), filepath.Join(store, "manifest")))
+	}
+}
+
+// TakeImageWithIdentity is TakeImage for the host's identity folder too.
+func (d *Device) TakeImageWithIdentity() (restore func()) {
+	restoreData, identity, image := d.TakeImage(), filepath.Join(d.Dir, "identity"), filepath.Join(d.T.TempDir(), "identity")
+	Must(d.T, os.CopyFS(image, os.DirFS(identity)))
+	return func() {
+		restoreData()
+		Must(d.T, os.RemoveAll(identity))
+		Must(d.T, os.Rename(image, identity))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+	"github.com/hearthnet/bodyline/internal/lab/mqttwire"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -58,7 +59,7 @@ type run struct {
 	till    *till
 	diary   *diary
 	backups *backups
-	home    *mqttHome
+	home    *mqttwire.Home
 	report  *Report
 
 	unwatch  map[string]func()
@@ -105,7 +106,7 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 	}
 	r.vigil.excuse()
 	if r.MQTT {
-		r.report.MQTT = r.home.finish()
+		r.report.MQTT = r.home.Finish(r.ctx, func() bool { return r.checker.Summary().Violations > 0 })
 	}
 	r.till.finish()
 	r.diary.finish()

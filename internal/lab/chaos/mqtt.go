@@ -2,184 +2,30 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"time"
 
-	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/core/brokerlink"
-	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+	"github.com/hearthnet/bodyline/internal/lab/mqttwire"
 )
 
-const (
-	// An MQTT client acts every actEvery. It pings after mqttSilence, and tries another host after twice that.
-	actEvery, mqttSilence = 20 * time.Millisecond, 500 * time.Millisecond
-	// The home has mqttPatience in the end to get what it is owed.
-	mqttPatience = 30 * time.Second
-)
+// An MQTT client acts every actEvery.
+const actEvery = 20 * time.Millisecond
 
-// mqttHome drives the clients of an mqttmodel.Home over real sockets. The packets are Paho's, so the broker's own library checks nothing here.
-type mqttHome struct {
-	*run
-	// mutex guards the Home and all that is its clients'.
-	mutex sync.Mutex
-	*mqttmodel.Home
-}
-
-func (r *run) beginMQTT() (*mqttHome, error) {
+func (r *run) beginMQTT() (*mqttwire.Home, error) {
 	if err := r.body.Members()[0].Command(r.ctx, "set", "mqtt-anonymous", "true"); err != nil {
 		return nil, err
 	}
-	h := &mqttHome{run: r, Home: mqttmodel.NewHome(r.checker, true, 1, 2, 1, 2)}
-	for _, client := range h.Clients {
-		r.every(r.ctx, actEvery, func() { h.serve(client) })
+	model := mqttmodel.NewHome(r.checker, true, 1, 2, 1, 2)
+	h := mqttwire.New(model, r.checker, actEvery, func(ctx context.Context) (string, net.Conn, error) {
+		members := r.body.Members()
+		member := members[rand.IntN(len(members))]
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", member.MQTT)
+		return member.Name, conn, err
+	})
+	for _, client := range model.Clients {
+		r.every(r.ctx, actEvery, func() { h.Serve(r.ctx, client) })
 	}
 	return h, nil
-}
-
-func (h *mqttHome) locked(do func()) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	do()
-}
-
-// serve gives a client one connection to any host, for as long as both go on.
-func (h *mqttHome) serve(client mqttmodel.Client) {
-	members := h.body.Members()
-	member := members[rand.IntN(len(members))]
-	conn, err := new(net.Dialer).DialContext(h.ctx, "tcp", member.MQTT)
-	if err != nil {
-		return
-	}
-	send := func(kind brokerlink.EventKind, id uint16, body []byte) {
-		if packet := packetOf(kind, id, body); packet != nil {
-			_ = conn.SetWriteDeadline(time.Now().Add(mqttSilence))
-			if _, err := packet.WriteTo(conn); err != nil {
-				conn.Close()
-			}
-		}
-	}
-	h.locked(func() { client.Connect(mqttmodel.Line{Host: member.Name, Send: send}) })
-
-	ctx, end := context.WithCancel(h.ctx)
-	accepted, heardAt := false, lab.Now()
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	defer conn.Close()
-	reading.Go(func() {
-		defer end()
-		for {
-			packet, err := packets.ReadPacket(conn)
-			if err != nil || packet.Type == packets.DISCONNECT || packet.Type == packets.CONNACK && packet.Content.(*packets.Connack).ReasonCode != 0 {
-				return
-			}
-			h.locked(func() {
-				accepted, heardAt = true, lab.Now()
-				client.Take(orderOf(packet))
-			})
-		}
-	})
-	for stay := true; stay && lab.Sleep(ctx, actEvery) == nil; {
-		h.locked(func() {
-			silence := lab.Now() - heardAt
-			if stay = silence < 2*mqttSilence && (!accepted || client.Act()); stay && accepted && silence > mqttSilence {
-				send(brokerlink.Ping, 0, nil)
-			}
-		})
-	}
-}
-
-// finish waits for all that the clients are owed, and returns how many messages of each device were acknowledged at least.
-func (h *mqttHome) finish() (acknowledged int) {
-	h.locked(func() { h.Quiet = true })
-	wait := func(limit time.Duration) (over bool) {
-		for deadline := lab.Now() + limit; !over && lab.Now() <= deadline; {
-			over = lab.Sleep(h.ctx, actEvery) != nil
-			h.locked(func() {
-				_, err := h.Unfinished()
-				over, acknowledged = over || err == nil || h.checker.Summary().Violations > 0, h.Acknowledged()
-			})
-		}
-		return over
-	}
-	if !h.Finish(mqttPatience, h.locked, wait) {
-		h.locked(func() {
-			if rule, err := h.Unfinished(); err != nil {
-				h.checker.Report(rule, "mqtt: %v", err)
-			}
-		})
-	}
-	return acknowledged
-}
-
-// packetOf returns nil for an event that is the listener's own.
-func packetOf(kind brokerlink.EventKind, id uint16, body []byte) packets.Packet {
-	switch kind {
-	case brokerlink.Connect:
-		return connectOf(body)
-	case brokerlink.Subscribe:
-		var filters []brokerlink.Filter
-		_ = json.Unmarshal(body, &filters) // The model has just encoded them.
-		p := &packets.Subscribe{PacketID: id}
-		for _, filter := range filters {
-			p.Subscriptions = append(p.Subscriptions, packets.SubOptions{Topic: filter.Text, QoS: filter.QoS})
-		}
-		return p
-	case brokerlink.Publish:
-		m, _ := brokerlink.DecodeMessage(body)
-		return &packets.Publish{PacketID: id, Topic: m.Topic, QoS: m.QoS, Retain: m.Retain, Payload: m.Payload}
-	case brokerlink.Release:
-		return &packets.Pubrel{PacketID: id}
-	case brokerlink.Receive:
-		return &packets.Pubrec{PacketID: id}
-	case brokerlink.Complete:
-		if len(body) > 0 {
-			return &packets.Pubcomp{PacketID: id}
-		}
-		return &packets.Puback{PacketID: id}
-	case brokerlink.Ping:
-		return &packets.Pingreq{}
-	}
-	return nil
-}
-
-func connectOf(body []byte) *packets.Connect {
-	var hello brokerlink.Hello
-	_ = json.Unmarshal(body, &hello) // The model has just encoded it.
-	p := &packets.Connect{
-		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: hello.Client, CleanStart: hello.Clean,
-		Properties: &packets.Properties{SessionExpiryInterval: &hello.Expiry},
-	}
-	if hello.ReceiveMaximum > 0 {
-		p.Properties.ReceiveMaximum = &hello.ReceiveMaximum
-	}
-	if will, ok := brokerlink.DecodeMessage(hello.Will); ok {
-		p.WillFlag, p.WillTopic, p.WillMessage, p.WillQOS, p.WillRetain = true, will.Topic, will.Payload, will.QoS, will.Retain
-	}
-	return p
-}
-
-func orderOf(packet *packets.ControlPacket) brokerlink.Order {
-	switch p := packet.Content.(type) {
-	case *packets.Connack:
-		return brokerlink.Order{Kind: brokerlink.ConnAck, Again: p.SessionPresent}
-	case *packets.Suback:
-		return brokerlink.Order{Kind: brokerlink.SubAck}
-	case *packets.Publish:
-		message := brokerlink.Message{Topic: p.Topic, Payload: p.Payload}.Encode()
-		return brokerlink.Order{Kind: brokerlink.Deliver, Packet: p.PacketID, QoS: p.QoS, Retain: p.Retain, Message: message}
-	case *packets.Puback:
-		return brokerlink.Order{Kind: brokerlink.PubAck, Packet: p.PacketID, Codes: []byte{p.ReasonCode}}
-	case *packets.Pubrec:
-		return brokerlink.Order{Kind: brokerlink.PubRec, Packet: p.PacketID, Codes: []byte{p.ReasonCode}}
-	case *packets.Pubrel:
-		return brokerlink.Order{Kind: brokerlink.PubRel, Packet: p.PacketID}
-	case *packets.Pubcomp:
-		return brokerlink.Order{Kind: brokerlink.PubComp, Packet: p.PacketID}
-	}
-	return brokerlink.Order{Kind: brokerlink.PingResp}
 }
