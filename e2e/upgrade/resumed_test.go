@@ -35,7 +35,7 @@ func TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority(t *testing.
 	upgrade := []string{"upgrade", maker.Release("v1.1.0", "exec BODYLINE"), "--dir", display.Dir}
 	server.Host.Stop()
 	display.Await("no majority", func(s api.Status) bool { return !s.Majority })
-	interruptAt(display, upgrade...)
+	interruptAt(display, append(upgrade, "--minority")...)
 	server.Run().Await("a majority", HasMajority)
 	expectNoneToKeep(t, upgrade...)
 }
@@ -75,7 +75,7 @@ func TestAnUpgradeThatWasBegunElsewhereCountsEachSilentHost(t *testing.T) {
 
 func TestAHostThatHasKeptTheBinaryMayBeOffLater(t *testing.T) {
 	first, second, _, upgrade := loneHomes(t)
-	upgrade = append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s")
+	upgrade = append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s", "--minority")
 	second.Host.Stop()
 	Expect(t, 1, "first of first: done", "", upgrade...)
 	first.Host.Stop()
@@ -120,5 +120,30 @@ func TestAHostThatWasTakenBackMayBeOffLater(t *testing.T) {
 	job.Stop()
 	Succeed(t, append([]string{"coop", "upgrade", "--back"}, upgrade[3:]...)...)
 	first.Host.Stop()
-	Expect(t, 1, "second of second: done", "", append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s")...)
+	Expect(t, 1, "second of second: done", "", append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s", "--minority")...)
+}
+
+// The second home is off during the first run, and so can be left no word.
+func TestAnUpgradeThatIsResumedElsewhereKeepsNothingBesideATrialOfWhichNobodyHeard(t *testing.T) {
+	testkit.Long(t)
+	first, second, _, upgrade := loneHomes(t)
+	second.Host.Stop()
+	interruptAt(first, append(upgrade, "--minority")...)
+	elsewhere(t, upgrade)
+	second.Run()
+	Expect(t, 1, "second of second: unreached "+fewHolders, "", append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "1s")...)
+	awaitBinary(second, api.BuildVersion(), api.Steady)
+}
+
+const fewHolders = "only 1 of 2 holders"
+
+func TestNoTrialBeginsUntilAMajorityOfHoldersCanBeTold(t *testing.T) {
+	testkit.Long(t)
+	first, second, _, upgrade := loneHomes(t)
+	second.Host.Stop()
+	Expect(t, 1, fewHolders, "", append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "1s")...)
+	awaitBinary(first, api.BuildVersion(), api.Steady)
+	Start(t, append(upgrade, "--soak", "0s")...)
+	second.Run()
+	awaitBinary(first, "v1.1.0", api.Steady)
 }

@@ -41,6 +41,7 @@ func (u *upgradeFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&u.Tolerate, "tolerate", 0, "how many `hosts` may fail before all go back")
 	flags.BoolVar(&u.Pause, "pause", false, "restart a holder even while its Body has no majority without it, which pauses that Body")
 	flags.BoolVar(&u.Retry, "retry", false, "try the release again on hosts where it has failed before")
+	flags.BoolVar(&u.Minority, "minority", false, "go on without a majority of holders, though runs from different folders can then miss each other's failures")
 	flags.BoolVar(&u.back, "back", false, "take back each host that is on trial, and give no binary")
 }
 

@@ -49,10 +49,6 @@ We first took that for a limit of any command. An independent tester (a model) n
 **Fix.** Before a trial begins, the command tells each host that answers the tag of one trial that is under way, and the host saves it. A later run that finds the tag of a silent host counts that host, and knows that the rollout was begun elsewhere.
 One tag is enough for that, so a rollout costs each host two small writes. To tell all hosts of every trial would cost the square of their number. The tag goes once its host is seen out of its trial. A host that is off by then keeps it, which can stop a later run until `--retry`.
 
-**What no command can do.** Suppose that no host which the second run reaches could take word from the first, since each was off. Compare a history in which there was no first run, and the silent host is switched off.
-The second run has the same folder and gets the same answers in both. It must finish in that history, or a display that is off would stop every upgrade, so it finishes in the first too.
-An independent reviewer (a model) tried asking the operator, who may know no more than the second run, and that holds.
-
 `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial` was marked to fail.
 
 **Tests.** `e2e/upgrade/resumed_test.go` replaces two tests that were marked to fail. Those began their trials through the API, behind the command's back, which is the case above. The new ones interrupt the real command.
@@ -70,3 +66,24 @@ To let any byte stand for a trial was rejected on paper. Such a host has no requ
 
 **Tests.** `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoWord` failed before, and two more in `coop/upgrade_trace_test.go` guard against a needless stop. Their hosts are stand-ins that answer as that release does.
 The marked test of that name ran today's host, which accepted the word and then had it deleted, so no command could have told that it needed a trace.
+
+## Two majorities meet
+
+Suppose that no host which the second run reaches could take word from the first, since each was off. The second run then gets the same answers as if there had been no first, and the silent host were switched off.
+We called that a limit of any command. An independent tester (a model) saw that the argument takes the first run as given, which need not have begun a trial that so few knew of.
+
+**Fix.** A trial begins only once a majority of holders has word or a trace of one, and no host tries or keeps a release until a majority of holders has answered the run. The two majorities share a host.
+Until then the command waits, and says why. Hosts still go back. `--minority` is the operator's answer that it is to go on all the same. A co-op counts the holders of all the selected Bodies together.
+
+| Option | Why not, on paper |
+|---|---|
+| A majority of all members | A server whose two displays are off could not be upgraded. Without a majority of holders, a home is down anyway. |
+| A majority in each Body | A large co-op always has a home that is off, and a host that is alone in its Body would be its own majority. |
+| Refusing at once | A run that knows of a silent trial must still take the other hosts back. |
+
+**Cost.** A Body without a majority of holders that can take word, or a co-op with half of its holders off, needs `--minority`.
+
+**What it assumes.** Both runs count the same holders, so the second must be the same command. If holders were replaced in between, the majorities need not meet, and only the host's own announcement in its Body's history tells of the trial.
+
+**Tests.** `TestAnUpgradeThatIsResumedElsewhereKeepsNothingBesideATrialOfWhichNobodyHeard`, `TestNoTrialBeginsUntilAMajorityOfHoldersCanBeTold` and `TestNoTrialBeginsIfTheHoldersThatAnswerCannotKeepWordOfIt` failed before.
+Three older tests begin a trial without a majority of holders, and now give `--minority`.

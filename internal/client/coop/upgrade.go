@@ -49,6 +49,8 @@ type Upgrade struct {
 	Paths []string
 	// Wait is how long to watch for the hosts that are left, once no other can be upgraded.
 	Wait time.Duration
+	// Minority lets trials begin and be kept though no majority of holders knows of them.
+	Minority bool
 	// Dir is where the command notes the trials that it begins. An Operator uses its own folder.
 	Dir string
 	// Retired lists what the new release would not run of a deployed program.
@@ -59,7 +61,7 @@ type Upgrade struct {
 type target struct {
 	api.Contact
 	body, bodyName string
-	sleeps         bool
+	sleeps, holds  bool
 	hearsay
 }
 
@@ -87,11 +89,14 @@ func membersOf(bodies []Body) []target {
 	// A host is asked through a Body that can vouch for the key, if it has one.
 	stale := slices.DeleteFunc(slices.Clone(bodies), Body.current)
 	var targets []target
-	seen := map[ident.Key]bool{}
+	place := map[ident.Key]int{}
 	for _, b := range append(slices.DeleteFunc(bodies, func(b Body) bool { return !b.current() }), stale...) {
 		for _, m := range b.Members {
-			if !seen[m.Key] {
-				seen[m.Key], targets = true, append(targets, target{Contact: m.Contact, body: b.Body, bodyName: b.Name(), sleeps: m.Sleeps})
+			if _, seen := place[m.Key]; !seen {
+				place[m.Key], targets = len(targets), append(targets, target{Contact: m.Contact, body: b.Body, bodyName: b.Name(), sleeps: m.Sleeps})
+			}
+			if m.Holds {
+				targets[place[m.Key]].holds = true
 			}
 		}
 	}
@@ -103,7 +108,7 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 	self := target{Contact: api.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
 	var targets []target
 	var bodies []Body
-	owned := map[string]bool{}
+	owned, holds := map[string]bool{}, map[ident.Key]bool{}
 	for _, v := range identity.Views {
 		owner := v.Owner(identity.Key)
 		if owner == nil {
@@ -111,6 +116,9 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 		}
 		self.Name, owned[v.Body.String()] = owner.Name, true
 		bodies = append(bodies, Body{Summary: api.Summary{Body: v.Body.String(), Labels: v.Labels}})
+		for _, m := range v.Members {
+			holds[m.Key] = holds[m.Key] || m.ReplicaID != 0
+		}
 		for _, contact := range api.Contacts(v) {
 			if contact.Key != self.Key && !slices.ContainsFunc(targets, func(t target) bool { return t.Key == contact.Key }) {
 				targets = append(targets, target{Contact: contact, body: v.Body.String(), sleeps: v.MemberByKey(contact.Key).Sleeper})
@@ -143,7 +151,11 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 		return targets, nil
 	}
 	// The host that somebody is at goes first.
-	return u.run(ctx, &identity.Certificate, append([]target{self}, targets...), members)
+	targets = append([]target{self}, targets...)
+	for i := range targets {
+		targets[i].holds = holds[targets[i].Key]
+	}
+	return u.run(ctx, &identity.Certificate, targets, members)
 }
 
 // parcel is a binary that has been checked against its signature.
@@ -167,6 +179,8 @@ type upgrading struct {
 	declines map[int]int
 	// listed is what the trialsFile has of the targets. It is nil until the first poll.
 	listed map[ident.Key]trial
+	// informed is set once a majority of holders have said what earlier runs left with them.
+	informed bool
 	// word is the one that the hosts are to have.
 	word string
 }
@@ -197,7 +211,7 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 		if ctx.Err() != nil {
 			return errors.New("interrupted; the same command resumes, and with --back the hosts on trial go back")
 		}
-		if r.listed == nil {
+		if !r.informed {
 			if err := r.resume(ctx); err != nil {
 				return err
 			}
@@ -363,6 +377,9 @@ func (r *upgrading) order(ctx context.Context, step waves.Step) (bool, error) {
 	c, host := r.connect(step.Host), r.news[step.Host]
 	defer c.Close()
 	if step.Action == waves.Try {
+		if lack := r.lacksMajority(r.knowsOfTrial, "could be told of the trial"); lack != "" && !host.Sleeps {
+			return false, errors.New(lack)
+		}
 		p, found := r.parcels[host.Platform]
 		if !found {
 			return false, api.Errorf(service.Rejected, "no binary was given for %s", host.Platform)

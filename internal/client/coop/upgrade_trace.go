@@ -44,7 +44,7 @@ func (r *upgrading) leaveTraces(ctx context.Context, underWay bool) {
 			err := p.trace(ctx, c, underWay)
 			// Only a host that is still polled is tried again, since a silent one would hold up every round.
 			if reason, _ := refusal(err); err == nil || reason != "" || r.news[i] == nil {
-				h.traced = underWay
+				h.traced, h.showsTrace = underWay, err == nil
 			}
 		})
 	}

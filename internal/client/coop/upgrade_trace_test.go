@@ -35,6 +35,8 @@ type earlierHost struct {
 	state api.Installation
 	has   []byte
 	off   bool
+	// holds makes it a holder, and full has it take no piece of a binary.
+	holds, full bool
 }
 
 func must(t *testing.T, err error) {
@@ -74,7 +76,7 @@ func (h *earlierHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answer = h.state
 	case step == "offer":
 		answer = api.Received{Bytes: int64(len(h.has))}
-	case step == strconv.Itoa(len(h.has)):
+	case step == strconv.Itoa(len(h.has)) && !h.full:
 		h.has = append(h.has, content...)
 	case step == "trial" && bytes.Equal(h.has, newBinary):
 		h.state.Release, h.state.Stage = "v1.1.0", api.OnTrial
@@ -105,7 +107,7 @@ func upgradeEarlier(t *testing.T, dir string, stop func(Result) bool, hosts ...*
 	must(t, os.WriteFile(path+signed.Suffix, signature, 0o600))
 	var targets []target
 	for _, h := range hosts {
-		targets = append(targets, target{Contact: h.Contact})
+		targets = append(targets, target{Contact: h.Contact, holds: h.holds})
 	}
 	ctx, interrupt := context.WithTimeout(t.Context(), time.Minute)
 	defer interrupt()
@@ -129,6 +131,18 @@ func TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoW
 	first.change(func() { first.off = true })
 	if got := upgradeEarlier(t, t.TempDir(), nil, first, second); got["second"] != WentBack {
 		t.Errorf("the outcomes are %v", got)
+	}
+}
+
+func TestNoTrialBeginsIfTheHoldersThatAnswerCannotKeepWordOfIt(t *testing.T) {
+	t.Parallel()
+	for full, want := range map[bool]Outcome{false: Done, true: Skipped} {
+		first, second := newEarlierHost(t, "first"), newEarlierHost(t, "second")
+		first.holds, second.holds = true, true
+		second.change(func() { second.full = full })
+		if got := upgradeEarlier(t, t.TempDir(), nil, first, second); got["first"] != want {
+			t.Errorf("the outcomes are %v, and the first should be %s", got, want)
+		}
 	}
 }
 

@@ -35,13 +35,16 @@ func readTrials(dir string) (map[ident.Key]trial, error) {
 	return trials, nil
 }
 
-// resume follows the first poll, and takes up the trials of the hosts that are silent.
+// resume follows each poll until a majority of holders has answered one, and takes up the trials of the hosts that are silent.
 // A trial that is not listed was begun elsewhere, and so may that of any silent host have been.
 func (r *upgrading) resume(ctx context.Context) (err error) {
 	if r.listed, err = readTrials(r.Dir); err != nil {
 		return err
 	}
-	elsewhere := r.findsTrace(ctx)
+	answers := func(i int) bool { return r.news[i] != nil || r.plan.Has(i) }
+	r.plan.Doubt = r.lacksMajority(answers, "have answered")
+	r.informed = r.plan.Doubt == ""
+	elsewhere := r.informed && r.findsTrace(ctx)
 	for i, news := range r.news {
 		onTrial := r.plan.Trying(i) || news != nil && news.Stage == api.OnTrial && news.Release == r.Release
 		elsewhere = elsewhere || onTrial && r.listed[r.targets[i].Key].Release != r.Release

@@ -3,6 +3,7 @@ package coop
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,16 +13,19 @@ import (
 )
 
 // A host that is alone in its Body, or has no majority, can tell nobody of its trial. So the command tells every host in reach
-// of one trial that is under way, before that begins. A run from any folder then knows that a rollout has begun.
+// of one trial that is under way, before that begins. A majority of holders must have taken that word, and must have
+// answered a run before it goes on, so a run from any folder knows that a rollout has begun.
 // See journal/bugs/resumed-upgrade-forgets-failure.md.
 
 // hearsay is what the command knows of the word at one host.
 type hearsay struct {
 	word string
-	// deaf is set once the host has refused one.
+	// unsure is set while the host may not have that word.
+	unsure bool
+	// deaf is set once the host's release has refused one.
 	deaf bool
-	// traced is set while this run has left it a trace instead.
-	traced bool
+	// traced is set while this run has offered it a trace instead, and showsTrace if it took that.
+	traced, showsTrace bool
 	// last is what it last said.
 	last *api.Installation
 	// tried is the release that the host itself was last seen to try, which a run with --back has no other way to know.
@@ -29,7 +33,10 @@ type hearsay struct {
 }
 
 func (h *hearsay) hear(news *api.Installation) {
-	h.word, h.last = news.Word, news
+	if h.last != nil && h.last.Release != news.Release {
+		h.deaf, h.traced = false, false
+	}
+	h.word, h.unsure, h.last = news.Word, false, news
 	if news.Stage == api.OnTrial {
 		h.tried = news.Release
 	}
@@ -48,12 +55,35 @@ func (r *upgrading) leaveWord(ctx context.Context) {
 		}
 		h.word = word // The next poll corrects that.
 		r.visit(ctx, &telling, i, func(ctx context.Context, c *client.Client) {
-			reason, _ := refusal(c.LeaveWord(ctx, api.Word{Trial: word}))
-			h.deaf = reason != ""
+			err := c.LeaveWord(ctx, api.Word{Trial: word})
+			reason, _ := refusal(err)
+			h.unsure, h.deaf = err != nil, reason != ""
 		})
 	}
 	_ = telling.Wait()
 	r.leaveTraces(ctx, word != "")
+}
+
+// knowsOfTrial reports whether a host would show a later run that a trial is under way.
+func (r *upgrading) knowsOfTrial(i int) bool {
+	h := &r.targets[i].hearsay
+	return r.plan.Trying(i) || !h.unsure && h.word == r.word || h.traced && h.showsTrace
+}
+
+// lacksMajority says so unless a majority of the holders pass a test.
+func (r *upgrading) lacksMajority(passes func(i int) bool, what string) string {
+	holders, passed := 0, 0
+	for i, t := range r.targets {
+		if t.holds {
+			if holders++; passes(i) {
+				passed++
+			}
+		}
+	}
+	if r.Minority || holders == 0 || 2*passed > holders {
+		return ""
+	}
+	return fmt.Sprintf("only %d of %d holders %s, so a failed trial could go unnoticed; bring more in reach, or give --minority", passed, holders, what)
 }
 
 func (r *upgrading) inReach(i int) bool {

@@ -78,6 +78,8 @@ type wave struct{ size, begun int }
 // Plan is one rollout, over hosts that it knows by index.
 type Plan struct {
 	Options
+	// Doubt, while it is set, says why no host may try or keep the release. Hosts still go back.
+	Doubt    string
 	hosts    []host
 	waves    map[string]*wave
 	failures []int
@@ -151,6 +153,8 @@ func (p *Plan) Hindrance(i int) string {
 	switch h := &p.hosts[i]; {
 	case h.silent:
 		return "it does not answer"
+	case p.Doubt != "" && p.due(i) != GoBack:
+		return p.Doubt
 	case h.last.Obstacle != "" || p.Pause:
 		return h.last.Obstacle
 	default:
@@ -211,7 +215,9 @@ func (p *Plan) Next(now time.Duration, news []*api.Installation) (steps []Step, 
 	if !p.soaked() || p.grow() || settling {
 		return nil, false
 	}
-	idle = true
+	if idle = true; p.Doubt != "" {
+		return nil, idle
+	}
 	for i := range p.hosts {
 		if h := &p.hosts[i]; h.candidate() && !h.silent {
 			if idle = false; !h.moving && !h.troubled && now-h.since >= p.Soak {
