@@ -2,6 +2,8 @@ package broker
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"runtime"
 	"strings"
 	"syscall"
@@ -296,6 +298,41 @@ func TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge(t *testing.T) {
 	phone.Send(&packets.Pingreq{})
 	NextPacket[*packets.Pingresp](phone)
 	repeat("ring") // It was first sent after the ping.
+	lock.Expect("lock", "ring")
+}
+
+// A proxy loses the command, and later closes its own link in order. The host then has the same bytes at the same
+// times as from a quiet phone that closes, and at once sends a fresh command as a repeat.
+func TestAnOrderlyCloseDoesNotRenewACommandThatAProxyLost(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	Must(t, err)
+	defer proxy.Close()
+	onward, err := net.Dial("tcp", h.Addr)
+	Must(t, err)
+	go func() { // It passes on only the CONNECT and the answer to that.
+		if inward, err := proxy.Accept(); err == nil {
+			defer inward.Close()
+			if hello, err := packets.ReadPacket(inward); err == nil {
+				_, _ = hello.WriteTo(onward)
+				_, _ = io.Copy(inward, onward)
+			}
+		}
+	}()
+	lock, phone := ConnectWire(t, h.Addr, Lasting("lock")), ConnectWire(t, proxy.Addr().String(), Lasting("phone"))
+	lock.Subscribe("lock", 0)
+	unlock := &packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1}
+	phone.Send(unlock)
+	time.Sleep(8 * time.Second)
+	Must(t, onward.Close())
+	time.Sleep(100 * time.Millisecond) // The host sees the close before the next connection.
+	phone, unlock.Duplicate = ConnectWire(t, h.Addr, Lasting("phone")), true
+	phone.Send(unlock)
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }
 

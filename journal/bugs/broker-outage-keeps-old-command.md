@@ -67,7 +67,7 @@ A wait on the client's side of the link stays unseen, as when a sleeping host's 
 | Option | Why not, on paper |
 |---|---|
 | Ending the gap at that second look | A request's last bytes, or a reader off the loop, may come later than that, and an old command would be new. |
-| A date from the loop for each socket | It would be exact, but WebSockets, HTTP and new connections are not read on the loop. |
+| A date from the loop for each socket | It would be exact if only the process had stopped. A frozen machine is handed its queued packets as it wakes, perhaps after that look. And WebSockets, HTTP and new connections are not read on the loop. |
 
 **Tests.** `TestShortStallsDoNotAddUpToExpireAFreshCommand` failed before. `TestGapsAddUpOnlyIfTheHostHasNotRunBetweenThem` guards the other side.
 
@@ -102,6 +102,11 @@ Dating by the last *packet* was wrong on paper: a client pings while its command
 **What no design can do.** In one run the link breaks just after a ping, the client sends UNLOCK at once, and it notices 50 s later. In another it sends UNLOCK after those 50 s, and notices at once.
 The broker gets the same bytes at the same times in both, since MQTT gives a message no date. With an `expiry` of 5 s it must drop the first, so it drops both, and reports that.
 An independent reviewer (a model) tried packet numbers and TCP's timestamps. The first are the client's to choose, and the second date only the new connection.
+
+An independent tester (a model) proposed to date a repeat by an orderly close, since a FIN that comes in order shows that nothing lay in that link. An answered TCP keep-alive would show the same.
+But either speaks only for the last hop, and the host cannot see whether a proxy is in front of it, as Docker's or one for TLS often is. A proxy that has lost UNLOCK closes in order too.
+`TestAnOrderlyCloseDoesNotRenewACommandThatAProxyLost` gives the host the same bytes as that tester's quiet client did. With dating by the FIN planted, the lock got a command that was 8 s old.
+To excuse that as a wait on the client's side would be no better for users: DUP says that the message was sent before, so after an orderly close it was lost beyond that hop, or its answer was.
 
 **Cost.** So a fresh repeat can expire after a short break in Wi-Fi, if the `expiry` is shorter than the client's silence before it. The release carried it out, and the old one too.
 If every member of an idle Body crashes, the repeat counts from its last write. A write every few seconds would narrow that, but would wear a card out for this one case.
