@@ -18,6 +18,7 @@ MQTT has no request that swaps filters, so during an edit either both stand or n
 | Date messages after an edit by a new identifier | Built. The drop stayed unseen in 5 runs of 5. |
 | Keep the old filter, and ignore what only it brings | Built. 150 unwanted messages filled a queue of 100, and a wanted one was lost. |
 | A session for each filter | Not built. Messages of two sessions have no order. |
+| Splice two sessions at a marker on a private topic | Not built. [It works at Mosquitto](#where-the-gap-is-a-limit), but needs such a topic, and a stored handover that survives a host's death at each step. |
 | Subscribe to one wider filter unasked | Not built. It brings other devices' messages, and an ACL may refuse it. The refusal names that filter, and the owner decides. |
 | End the old one first, await the answer, and list the gap | Chosen for other brokers, since nothing says that they finish one request before they begin the next. |
 | The same, with both requests in one write | Chosen for Mosquitto, which serves them in order. |
@@ -46,16 +47,21 @@ In return the input has no subscription identifiers, runs of copies, spared numb
 
 **Tests.** Those in `overlap_test.go`, and `TestAnEditBetweenOverlappingTopicsAsksAndKeepsWhatTheBrokerHasQueued` on a real host.
 
-## Why the gap is a limit
+## Where the gap is a limit
 
-Take a broker of 3.1.1, an edit from `b/c` to `b/+`, and a device that publishes to `b/c`. The broker serves the two requests one after the other, and may route a message in between.
+Take one session at a broker of 3.1.1, an edit from `b/c` to `b/+`, and a device that publishes to `b/c`. The broker serves the two requests one after the other, and may route a message in between.
 
 - If it ends the old filter first, that message matches nothing, and the broker neither keeps it nor says so.
 - If it adds the new one first, it may send one copy or two. Two copies of one message have the same bytes as one copy each of two equal messages, since a packet's number names a delivery. Whatever the input does with them, it doubles one message or drops another.
 
-A second session does not help. It has its own copies, and nothing says which of a run of equal messages was its first.
-To keep the old filter for ever leaves the second case for ever. So every input loses or doubles, and the most that it can do is to ask first and to list the gap.
+To keep the old filter for ever leaves the second case for ever.
 An independent reviewer (a model) tried telling the copies apart by QoS, which fails for a message at QoS 0, and by a marker in the topic, which every other subscriber would take for a message.
 
-The proof is for 3.1.1. MQTT 5 can mark copies by subscription, so at a broker that keeps those marks faithfully an input could do better. Mosquitto 2.0.11 forgets them at a restart, which an input need not see, and the two designs that relied on them each lost messages unseen (above).
-There the gap is a choice, of a loss that the owner confirms over one that nobody sees. So the promises claim the limit only for 3.1.1.
+We first wrote that a second session does not help either, since nothing says which of a run of equal messages was its first. That was wrong.
+An independent tester (a model) subscribed both sessions to a private topic too, published one marker there, and took the old session up to the marker and the new one after it.
+At Mosquitto, spoken to in 3.1.1, 400 such edits passed 7,544 messages at QoS 0 and 1, and none was missed or doubled.
+
+That splice needs a broker that keeps one order across topics, which MQTT does not promise, and an ACL that allows a private topic. Without either, nothing ties the two sessions together, and every input loses or doubles.
+
+MQTT 5 can mark copies by subscription, so at a broker that keeps those marks faithfully an input could do better. Mosquitto 2.0.11 forgets them at a restart, which an input need not see, and the two designs that relied on them each lost messages unseen (above).
+So at Mosquitto, and at a broker of MQTT 5, the gap is a choice of the smaller design, whose loss the deploy asks about and `losses` lists.
