@@ -33,3 +33,4 @@ It counts only behind a stopped clock or device, since in any other case the joi
 
 **Tests.** The two tests of a watchdog that passes nothing, in `runner/ahead_gate_test.go`, failed before. Three more pin the cases in which a timer goes ahead, and one has a rival that is moving.
 The simulator's judge now checks every value at a comparison against the timers that went ahead of it.
+No seed has tried that check, though: a runner that ignores its rivals passed the seeds 2000001 to 2002000, so those tests are the only guard.
