@@ -303,8 +303,9 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.
 	isAway := func(c int) bool { return j.graph.Components[c].Edge == shape.Input && slices.Contains(first.away, c) }
 	inInput := isAway(began)
-	if len(j.carriers(ancestry)) < len(ancestry) && len(p.sources) == 1 { // It is a setting, which has waited with that input's values.
-		inInput = inInput || slices.ContainsFunc(slices.Collect(maps.Keys(p.sources)), isAway)
+	if n := len(j.carriers(ancestry)); n < len(ancestry) { // It stems from a setting, which may have waited with that input's values.
+		sources := slices.Collect(maps.Keys(j.parts[ancestry[n-1].component].sources))
+		inInput = inInput || len(sources) == 1 && isAway(sources[0])
 	}
 	return inInput && j.passesInputs(first.component)
 }
