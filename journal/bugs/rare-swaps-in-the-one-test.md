@@ -29,13 +29,47 @@ The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer
 | 804434 | The judge compared two times in the broker by a clock that lacked a later step back. |
 | 803415, 913083 | A join that says `"pass"` had let others pass the value, which the judge did not follow as far as the broker. |
 
-## Still open
+## A hundred thousand more seeds
 
-| Seed | The judge says | What is known |
+Three seeds were left open. 1000886 still failed on `a80018b5` without `fa260be3`, and was the judge's mistake. 1200343 and 1201495 passed on each of three builds that we made from that description, so we never traced them.
+We [played new seeds](../one-test.md#runs-of-10000-new-seeds) instead, and traced every failure. The judge prints the place that a case gives, so we also printed the runner's own origins, choices and answers. That showed most causes at once.
+
+Each fix of the product has a test that failed before, in `runner/places_test.go`, `late_tick_test.go`, `start_values_test.go` or `ahead_test.go`. All but the last two apply from language 6.
+
+| Seeds | Cause | Fix |
 |---|---|---|
-| 1000886 | A spaced `delay`'s value was born 18 ms later than in a case | The timer shared the place of a stuck value, and the judge seems to take that place for its end. |
-| 1200343 | A `"pass"` join took its values out of order | Not traced. |
-| 1201495 | Two paths of one timer changed places | Not traced. |
+| 3005405 | Nothing waited for the start value of a variable without a host. Another start value went first, and hid its shorter paths. | It is stuck like any value. |
+| By reading | A join did not move a start value that others had passed, so paths behind it lost the order that it chose. | It does. |
+| 3069008 | Start values have one time, and kept no more of their origins in front of a gate. It took them by its inputs' order, with no fault. | They keep whole origins where two inputs can bring them. |
+| 3029841, 3032702, 3035030 | Values passed a stopped clock's tick at a join or gate, and the tick fell behind on that path only. A device's saved reading did the same at a gate. | Such a source is waited for if its own paths go round. An open join marks what passes it. |
+| 3031030 | Past its turn, a value that had gone ahead took its own place again, and pushed waiting values behind it. | It stays ahead, of the next turn. |
+| By reading | Only a strict join finished its turn before it took a value that it had passed. | Every join that a path goes round does. |
+| 3070996 | Two joins in a row each moved a value to the turn after the same one, with no fault. | The turn has the join's number in it, unless a path goes round that join. |
+| 3062439 | Timers that were due together and went ahead had one place, if their block was already in that turn or had been through a plan. | Their places count what the block has emitted. |
+| 3067820 | A timer stood still while a later one went ahead, and then went ahead in its own order. The block behind it moved it on that path only. | A block saves the latest timer that it has taken ahead. One that this has passed takes the place of its return. |
+| 3069101 | When the date was set, a timer from before the outage became due before values that blocks behind it had taken. | Its runner is told how far those are, and places it behind that. |
+| 3064468, 3067923 | A value pushed a timer that was waiting, which then took the place of the stuck value, and seemed late. | It keeps its own. |
+| 3046578 | A value that was marked as passing came round a loop, and took the place of the `delay`'s last call, a second before. | It keeps its time. |
+| 3000241, 3009091, 3021929, 3038207, 3042832 | A second outage or a step moved earlier times past later ones. | [See there](timer-between-two-outages.md). |
+| 3007249, 3054224 | An overdue timer from before an outage was born at its place. | [See there](expiry-forgets-outage-behind-a-map.md). |
+| 3046128, 3074811 | A timer that was waiting went ahead. | It [goes ahead only if it does not wait](timer-ahead-at-a-gate.md). |
 
-The last two are the failures among 3,500 new seeds, on the order code of `a80018b5`. That build lacked `fa260be3`, which gives seeds a new meaning.
-Both seeds pass before the fixes of this page, so they may be regressions, though any change of the code also changes a seed's run.
+| Seeds | The judge's mistake |
+|---|---|
+| 1000886, 3014306, 3023692 | A block that sees the present places a timer earlier than it is due, by its host's margin. |
+| 3021494, 3035250, 3042140 | A timer shares the place of the value that pushed it, and not of an earlier one that is parked. |
+| 3001688, 3060669 | A block with one input and no timers saves no time of its own, even if it is a variable or reads a block in Go. |
+| 3001975 | In front of a gate, a `"pass"` join goes on in a lasting pause, as timers do. |
+| 3028028 | A setting can wait with an absent input's values, and then holds up no `watchdog`. |
+| 3044103 | An outage moves the time of a deploy, though no input came before it. |
+| 3085830 | A source that shares a connection with one of a `"pass"` join's goes on with it. |
+
+3063417 failed on one build only, and passed with the later fixes before we had found its cause.
+
+**Options that lost (argued, not built).** A late tick could be moved once, at its clock. But a `schedule` that slept on one laptop with its gate would then come after the doors that it should have armed.
+Every clock or device whose paths meet anywhere could be waited for. One dead sensor with a saved reading would then stop gates that none of its paths goes round.
+A timer that has been passed could take the place of its return without the saved fact. Any lost host's timers would then follow later ones.
+
+**Wrong guesses.** We thought that two start values must not share a turn behind a join, but each keeps its paths' order there. And the first timer that took the place of its return made the next one be born at that time.
+
+**Cost.** A gate now waits for more, as [the manual](../../docs/order.md#while-a-component-does-not-run) says. A value that is ahead takes no chain, and a moved one has up to two more bytes. None of this has been timed.

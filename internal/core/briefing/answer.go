@@ -165,12 +165,13 @@ func appendWaits(dst []byte, waits stall.Waits, c int, g *graph.Graph) []byte {
 	return dst
 }
 
-// appendResume encodes the turn that a component's timers go ahead of, if they do not wait, and the last that may do so at present.
+// appendResume encodes the turn that a component's timers go ahead of, if they do not wait, the last that may do so at present, and the last that has.
 func (s survey) appendResume(dst []byte, c int) []byte {
 	turn, found := s.waits.Resumes[c]
 	if dst = wire.AppendBool(dst, found); found {
 		dst = new(turn.Origin()).Append(dst)
 		dst = new(s.stops.BeforeRivals(s.Speculative, s.waits, c, s.Now)).Append(dst)
+		dst = wire.AppendInt(dst, passedBy(s.Speculative, c, turn))
 	}
 	return dst
 }

@@ -31,6 +31,7 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *view.Plan, host view.Ho
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, began), down.From), down.Until)
 	dst = wire.AppendUints(dst, saved.Deployed.Epoch)
 	budget := int64(preloadTotalBytes)
+	reached := reachedBehind(saved)
 	var timed []byte
 	for c, node := range saved.Graph.Nodes {
 		if on, _ := plan.HostOf(c); on != host {
@@ -39,6 +40,9 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *view.Plan, host view.Ho
 		account := saved.Accounts[c]
 		dst = wire.AppendBool(wire.AppendUints(dst, account.Version), account.Begun || pairsForAWait(saved, c))
 		dst = wire.AppendUints(account.Last.Append(wire.AppendInt(dst, account.Clock)), account.ClockEpoch)
+		if reached != nil {
+			dst = reached[c].append(dst)
+		}
 		dst = wire.AppendInt(dst, saved.Beginning(c))
 		for edge := node.In; edge < node.In+node.Ins; edge++ {
 			dst = appendBranches(wire.AppendUints(dst, saved.Cursors[edge]), saved.BranchesOf(edge))

@@ -51,13 +51,26 @@ func (g *Graph) Timed() []bool {
 	return timed
 }
 
+// StartsMeet marks the components that start values can reach by several inputs.
+func (g *Graph) StartsMeet() []bool {
+	reached, meet := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
+	for c := range meet {
+		for from := range g.Before(c) {
+			meet[c], reached[c] = meet[c] || reached[c] && reached[from], reached[c] || reached[from]
+		}
+		reached[c] = reached[c] || g.Components[c].Begins
+	}
+	return meet
+}
+
 // findOrder works out where the order of several sources matters.
 func (g *Graph) findOrder() {
 	bypasses, matters := shape.Bypasses(g.Components), shape.Judged(g.Components)
-	if slices.ContainsFunc(bypasses, func(b shape.Bypass) bool { return b.Strict || b.Open }) {
+	g.sorts = slices.ContainsFunc(bypasses, func(b shape.Bypass) bool { return b.Strict || b.Open })
+	if g.sorts || g.Language >= ChoicesSince && slices.ContainsFunc(bypasses, func(b shape.Bypass) bool { return b.Bypassed }) {
 		g.bypasses = bypasses
 	}
-	g.sorts = g.bypasses != nil || slices.Contains(matters, true)
+	g.sorts = g.sorts || slices.Contains(matters, true)
 	compared := slices.Clone(matters)
 	for c := range slices.Backward(matters) {
 		sorts := g.Kin.Has(c) || g.Components[c].IfStuck == shape.Wait

@@ -133,10 +133,12 @@ type Turn struct {
 	Seq     int64   `json:"s,omitempty"`
 	Tie     uint64  `json:"i,omitempty"`
 	Carried Carried `json:"c,omitzero"`
+	// Led is only for a component's last. It is how long after Time the latest timer was due that has gone ahead of it there.
+	Led int64 `json:"l,omitempty" since:"6"`
 }
 
 // Turn returns the origin's.
-func (o *Origin) Turn() Turn { return Turn{o.Time, o.Seq, o.Tie, o.Carried} }
+func (o *Origin) Turn() Turn { return Turn{Time: o.Time, Seq: o.Seq, Tie: o.Tie, Carried: o.Carried} }
 
 // Origin returns the first origin of the turn.
 func (t Turn) Origin() Origin {

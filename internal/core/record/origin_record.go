@@ -172,12 +172,14 @@ func ReadSavedOrigin(r *wire.Reader) (s SavedOrigin) {
 // Append encodes the turn as its first origin.
 func (t Turn) Append(dst []byte) []byte {
 	origin := t.Origin()
-	origin.Now = origin.Time // which takes no room
+	origin.Now = origin.Time + t.Led // which mostly takes no room
 	return origin.Append(dst)
 }
 
 // ReadTurn decodes what Append wrote.
 func ReadTurn(r *wire.Reader) Turn {
 	origin := ReadOrigin(r)
-	return origin.Turn()
+	turn := origin.Turn()
+	turn.Led = max(origin.Now-origin.Time, 0)
+	return turn
 }

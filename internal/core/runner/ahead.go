@@ -1,12 +1,16 @@
 package runner
 
-import "github.com/hearthnet/bodyline/internal/core/record"
+import (
+	"math"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
 
 // A timer that does not wait for what is stuck goes ahead of its turn, so that all which is stuck keeps its place on every path.
 // See journal/bugs/path-falls-behind-a-timer.md.
 
 // placeAhead returns the origin of a timer that follows a call of the origin last, and goes before one of the origin next.
-func (u *unit) placeAhead(due record.Origin, last, next *record.Origin) record.Origin {
+func (u *unit) placeAhead(t *timer, due record.Origin, last, next *record.Origin) record.Origin {
 	turn := due
 	if u.fine && u.resume != nil && (u.timersUntil == nil || due.Compare(u.timersUntil) <= 0) {
 		if turn = *u.resume; !u.mixed && turn.Compare(new(last.Turn().Origin())) < 0 {
@@ -19,7 +23,27 @@ func (u *unit) placeAhead(due record.Origin, last, next *record.Origin) record.O
 	if turn.Compare(&due) >= 0 {
 		return due
 	}
+	if due.Seq == record.TimerSeq && due.Tie>>32 == uint64(u.index) { // The unit's last call may not tell of one that was due with it.
+		due.Tie = uint64(u.index)<<32 | u.countEmitted()&math.MaxUint32
+	}
+	// Later ones have passed it while it stood still. It follows them from here on, or it would do so on some paths only.
+	late := record.Origin{Time: max(u.passed, u.runner.Returned.At), Seq: record.TimerSeq, Tie: t.overdueTie()}
+	if t.order < u.passed && late.Compare(&due) > 0 {
+		due = late
+	}
 	return due.Ahead(turn.Turn())
+}
+
+// placeBehind moves the origin of a timer that a step of the time has put in front of what other components had already taken.
+func (u *unit) placeBehind(t *timer, origin record.Origin) record.Origin {
+	last := u.reached.Origin()
+	isStepped := t.stored && t.due == t.inherited && t.inherited-t.saved.due < u.reached.Moved && t.order > last.Time-u.reached.Moved
+	if !u.fine || !isStepped || u.resume != nil || origin.IsAhead() || origin.Compare(&last) > 0 {
+		return origin
+	}
+	origin = origin.Behind(&last)
+	origin.Tie = max(origin.Tie, t.overdueTie())
+	return origin
 }
 
 // staysAhead returns the place of what is ahead of a turn that the unit has reached. To go behind would split that turn.

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
 // See journal/bugs/path-falls-behind-a-timer.md and journal/bugs/rare-swaps-in-the-one-test.md.
@@ -131,9 +133,7 @@ func TestAClockThatReturnsSplitsNoTurnAtAJoin(t *testing.T) {
 		o.tellLater("door", "1")
 		o.without(stillAway...)
 		o.without()
-		if got := o.printed("panel"); strings.ReplaceAll(got, " 0", "") != "1 -1 11" || strings.Count(got, "0") != 2 {
-			t.Errorf("with %v still away, the panel has %s", stillAway, got)
-		}
+		o.shows("panel", "0 0 1 -1 11")
 	}
 }
 
@@ -199,5 +199,39 @@ func TestAValueThatWentAheadSeesItsOwnTimeBehindAJoin(t *testing.T) {
 	o.live(o.now + int64(10*time.Second))
 	if got := o.printed("out"); strings.Contains(got, "100") {
 		t.Errorf("the wait has ended early, and out has %s", got)
+	}
+}
+
+func TestAValueThatWentAheadPushesNothingOutOfItsPlaceAtALaterJoin(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "door" { type = int }; input "bell" { type = int }; filter "none" {; from = bell; when = false;};
+		delay "late" {; from = [door, none]; for = "10s";}; merge "join" { from = [late, bell] };
+		map "a" {; from = bell; to = -value;}; map "b" {; from = a; to = value;}; map "c" {; from = b; to = value;};
+		output "panel" { from = [join, c] }`, kinds.Builtin(), alwaysPass))
+	o.tellLater("door", "100")
+	o.without("door")
+	o.tellLater("door", "200")
+	o.tellLater("bell", "1")
+	o.without("door", "join")
+	o.tellLater("bell", "2", "3")
+	o.live(o.now + int64(15*time.Second))
+	o.without("door")
+	if got := o.printed("panel"); strings.Replace(got, " 100", "", 1) != "1 -1 2 -2 3 -3" {
+		t.Errorf("the panel has %s", got)
+	}
+}
+
+func TestAValueThatReturnsSplitsNoTurnAtAMeeting(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "door" { type = int }; input "bell" { type = int }; filter "none" {; from = bell; when = false;};
+		rate_limit "both" {; from = [door, none]; every = "1s";}; map "near" {; from = bell; to = -value;}; map "far" {; from = near; to = value;};
+		merge "join" { from = [both, bell, far] }; map "a" {; from = bell; to = value * 11;}; map "b" {; from = a; to = value;};
+		map "c" {; from = b; to = value;}; map "d" {; from = c; to = value;}; output "panel" { from = [join, d] }`, kinds.Builtin(), alwaysPass))
+	o.without("door", "far")
+	o.tellLater("door", "100")
+	o.tellLater("bell", "1")
+	o.without()
+	if got := o.printed("panel"); strings.TrimSpace(strings.Replace(" "+got, " 100", "", 1)) != "1 -1 11" {
+		t.Errorf("the panel has %s", got)
 	}
 }

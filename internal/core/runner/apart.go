@@ -197,7 +197,7 @@ func (u *unit) planErrand() *errand {
 func (u *unit) dueAlarms(limit *record.Origin) (alarms []ring) {
 	var taken []*timer
 	for last := u.last; len(alarms) < errandCalls && len(u.pending) > 0 && u.pending[0].firesAt <= u.runner.now; last = alarms[len(alarms)-1].origin {
-		if origin := u.originOf(u.pending[0], &last); len(alarms) > 0 && origin.Compare(limit) > 0 {
+		if origin := u.originOf(u.pending[0], &last); len(alarms) > 0 && (origin.Compare(limit) > 0 || last.IsAhead()) {
 			break
 		}
 		taken = append(taken, heap.Pop(&u.pending).(*timer))

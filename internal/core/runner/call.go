@@ -87,6 +87,9 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 	if in != nil && in.overtakes() {
 		origin = origin.Passing()
 	}
+	if origin.IsAhead() {
+		c.unit.led = max(c.unit.led, origin.Due().Time)
+	}
 	place := origin.Compare(&c.unit.last)
 	if place != 0 {
 		c.unit.branches = c.unit.firstBranch(&origin)

@@ -48,7 +48,7 @@ func (w *wave) inTurn(count uint64) uint64 {
 	if w.origin.Seq > 0 && w.origin.Compare(&head.last) < 0 {
 		w.origin, count = head.inTurn(w.origin), 1
 	}
-	if w.refused = w.origin.Seq <= 0 || w.origin.Compare(&head.last) <= 0 || head.marks(); w.refused {
+	if w.refused = w.origin.Seq <= 0 || w.origin.IsAhead() || w.origin.Compare(&head.last) <= 0 || head.marks(); w.refused {
 		return 0
 	}
 	return count

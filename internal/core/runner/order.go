@@ -61,6 +61,10 @@ type standing struct {
 	timersUntil *record.Origin
 	// resume, unless nil, begins the first turn in which anything that is stuck can come out of it.
 	resume *record.Origin
+	// led is when the latest timer was due from which it has taken anything ahead of a turn, and passed is that for all from here on.
+	led, passed int64
+	// reached is the latest turn that any component behind it had taken before the plan.
+	reached briefing.Reached
 	// blocked is set while it waits for something older.
 	blocked bool
 	// walk is the last that passed here.
@@ -87,10 +91,11 @@ type ordering struct {
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
 	meets, fine, judged := r.graph.Meetings(), r.graph.Siblings(), shape.Judged(r.graph.Components)
-	timed := r.graph.Timed()
+	timed, starts := r.graph.Timed(), r.graph.StartsMeet()
 	for c := len(fine) - 1; c >= 0; c-- {
 		// A timer can be due at the very time of another source's value. Times alone would leave each gate to break that tie in its own way.
-		ties := judged[c] && r.graph.Nodes[c].Ins > 1 && timed[c] && r.graph.Language >= tiesSince
+		// Start values have one time too.
+		ties := judged[c] && (r.graph.Nodes[c].Ins > 1 && timed[c] && r.graph.Language >= tiesSince || starts[c] && r.graph.Language >= graph.ChoicesSince)
 		for from := range r.graph.Before(c) {
 			fine[from] = fine[from] || fine[c] || meets[c] || ties
 		}
@@ -138,35 +143,58 @@ func (u *unit) beginning() record.Origin {
 // inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
 // those after it must keep to the order that it chose. A mixed one moves nothing, since paths that go round it would not follow.
 func (u *unit) inTurn(origin record.Origin) record.Origin {
-	if !u.fine || origin.Seq == record.BeginSeq {
+	if !u.fine || origin.Seq == record.BeginSeq && !u.placesStarts() {
 		return origin
 	}
-	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
+	if origin.Seq == 0 || u.closesLoop && origin.IsPassing() { // What comes round a loop may have only its time, and a feed would refine that.
+		origin.Seq = record.TimerSeq
+	}
 	if !u.mixed && origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
 		if origin.IsAhead() && origin.SharesTurn(&u.last) {
 			return u.staysAhead(origin)
 		}
-		// Past the turn that it went ahead of, a timer's value has its own place again, or it would be taken for a late one.
-		if due := origin.Due(); due.Compare(&u.last) > 0 {
-			return due.Dated(&u.runner.Clock)
-		}
+		due := origin.Due()
 		origin = origin.Behind(&u.last)
+		// A join in front may give that turn to another value. Where a path goes round, to leave room for this one would push that value.
+		if g := u.runner.graph; g.Language >= graph.ChoicesSince && !g.Bypass(u.index).Bypassed {
+			origin.Tie = u.tieAt(u.last.Tie + componentTies)
+		}
+		// A timer's value stays ahead of the next turn. In that turn it would be taken for a late one, and in its own it would push others.
+		if due.Compare(&origin) > 0 {
+			return due.Ahead(origin.Turn())
+		}
 	}
 	return origin
 }
 
+// tieAt returns one that is near a number, and that no other component gives.
+func (u *unit) tieAt(number uint64) uint64 { return number&^(componentTies-1) | uint64(u.index) }
+
+// overdueTie has timers that share a time go by when they were due, and then by component.
+func (t *timer) overdueTie() uint64 { return t.unit.tieAt(uint64(max(t.order, 0))) }
+
+// placesStarts reports whether the unit is a join that may have let others pass a start value, and so places that as any other.
+func (u *unit) placesStarts() bool {
+	return u.begun && len(u.inlets) > 1 && u.runner.graph.Language >= graph.ChoicesSince
+}
+
 // firstBranch numbers the first value that a call at a new place emits. Only the turn of the last call is saved, so before a plan
 // timers may have emitted at this very place. The numbers then go on from above any that they can have had.
-func (u *unit) firstBranch(origin *record.Origin) (branch int) {
+func (u *unit) firstBranch(origin *record.Origin) int {
 	if u.last.Depth > 0 || origin.Depth == 0 || origin.Turn() != u.last.Turn() {
 		return 0
 	}
 	if _, timed := u.instance.Processor.(component.Waker); timed {
-		for _, w := range u.outlets {
-			branch += int(w.last())
-		}
+		return int(u.countEmitted())
 	}
-	return branch
+	return 0
+}
+
+func (u *unit) countEmitted() (count uint64) {
+	for _, w := range u.outlets {
+		count += w.last()
+	}
+	return count
 }
 
 // queue puts an inlet among those that wait, by the origin of its next value, or takes it out if it has none.
@@ -244,7 +272,7 @@ func (u *unit) choose() (next choice, any bool) {
 	}
 	if next.inlet != nil && next.inlet.until != nil {
 		next.limit.Lower(*next.inlet.until)
-	} else if next.timer != nil && u.timersUntil != nil {
+	} else if next.timer != nil && u.timersUntil != nil && !u.isTimerParked() { // One that a value pushes keeps its place.
 		next.limit.Lower(*u.timersUntil)
 	}
 	careful := next.timer != nil || u.judged || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
@@ -300,8 +328,8 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	}
 	if origin.Compare(last) <= 0 {
 		origin = record.Origin{Time: last.Time, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
-		if last.Seq > 0 { // those that one value has left overdue go by when they were due, and then by component
-			origin.Tie = max(origin.Tie, uint64(max(t.order, 0))&^(componentTies-1)|uint64(u.index))
+		if last.Seq > 0 { // One value may have left several overdue.
+			origin.Tie = max(origin.Tie, t.overdueTie())
 		}
 	}
 	// A late timer sees the present, unless values that were saved since show that the Body was there meanwhile.

@@ -17,7 +17,7 @@ const passingSince version.Number = 5
 
 // noteOvertaking has open joins mark their loose values while any component from there on may have to wait.
 func (r *Runner) noteOvertaking(stops stall.Stops) {
-	heldUp := stops.Downstream()
+	heldUp := stops.Owed()
 	for _, c := range stops.HeldKin() {
 		if heldUp == nil {
 			heldUp = make([]bool, len(r.units))

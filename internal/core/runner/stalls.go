@@ -41,7 +41,7 @@ func (r *Runner) noteStops(paused []int) {
 			continue
 		}
 		u.wary = mayWait(c, u.meets)
-		u.told, u.toldTimers, u.timersUntil, u.resume = record.FirstOrigin, 0, nil, nil
+		u.told, u.toldTimers, u.timersUntil, u.resume, u.passed = record.FirstOrigin, 0, nil, nil, 0
 		for i := range u.inlets {
 			u.inlets[i].goUntil(nil)
 			u.inlets[i].presentsUntil = nil
@@ -79,7 +79,7 @@ func (u *unit) readWaits(in *wire.Reader) {
 	if u.runner.graph.Language >= graph.ChoicesSince {
 		u.toldTimers = in.Int()
 		if u.resume = next(); u.resume != nil {
-			u.toldRivals = record.ReadOrigin(in)
+			u.toldRivals, u.passed = record.ReadOrigin(in), in.Int()
 		}
 	}
 }

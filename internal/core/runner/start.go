@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -56,6 +57,10 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	}
 	if last.Seq != 0 {
 		u.last = last.Origin().Corrected(&r.Clock, epoch)
+		u.led = u.last.Time + last.Led
+	}
+	if r.graph.Language >= graph.ChoicesSince {
+		u.reached = briefing.ReadReached(in)
 	}
 	u.deployed = min(cmp.Or(in.Int(), r.planned), r.planned)
 	u.inlets = make([]inlet, node.Ins)

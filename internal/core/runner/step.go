@@ -117,6 +117,7 @@ func (r *Runner) compose(units []*unit) *record.Step {
 		}
 		if u.fine && u.last.Seq != 0 {
 			part.Last = u.last.Turn()
+			part.Last.Led = max(u.led-u.last.Time, 0)
 		}
 		if len(u.pending) > 0 {
 			part.Due = u.pending[0].order

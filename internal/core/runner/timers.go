@@ -38,7 +38,8 @@ type timer struct {
 type setting struct {
 	// order is due as the Time of an origin.
 	due, order int64
-	set        bool
+	// overdue is set if the call that set it, in this epoch, was past that time.
+	set, overdue bool
 	// late is that of its call.
 	late record.Lateness
 }
@@ -142,7 +143,10 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	ended, late := origin.Noted(u.runner.Plan.Epoch), t.lateness()
-	origin = u.placeAhead(origin, last, next).Dated(&u.runner.Clock)
+	if last.IsAhead() && !t.overdue { // That call may have a later place than its time.
+		ended = view.Noted{At: t.order, Epoch: u.runner.Plan.Epoch}
+	}
+	origin = u.placeBehind(t, u.placeAhead(t, origin, last, next)).Dated(&u.runner.Clock)
 	origin.Lower(*next)
 	origin.Now = now
 	if u.live && !u.instance.Paced { // It speaks of the present.

@@ -12,6 +12,8 @@ import (
 
 // Bypass says what a component must do so that the paths of each source keep their order further on.
 type Bypass struct {
+	// Bypassed is set for such a join, and for a gate that a path goes round.
+	Bypassed bool
 	// Strict is set for a bypassed join at which the values of all sources keep their order.
 	Strict bool
 	// Open is set for a bypassed join at which the values of Loose inputs may overtake, if they say so.
@@ -24,6 +26,9 @@ type Bypass struct {
 	Insists bool
 	// Awaited is set for a Strict join that waits for what is stuck, and for all in front of it.
 	Awaited bool
+	// Exposed is set in front of a bypassed join that keeps its inputs in order, for what is Tied. A value that it let
+	// others pass would fall behind on that path only.
+	Exposed bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
 }
@@ -49,13 +54,17 @@ func bypassesOf(components []Component) []Bypass {
 	beforeStrict, funnels := make([]bool, len(components)), Funnels(components)
 	for c := range slices.Backward(found) {
 		b := &found[c]
-		if b.Tied = overlap(&ways.sources[c], &ways.tied[c]); bypassed[c] {
+		if b.Tied, b.Bypassed = overlap(&ways.sources[c], &ways.tied[c]), bypassed[c]; b.Bypassed {
 			loose, unlike := ways.compareInputs(c)
 			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
 			b.Open = loose && !b.Strict
 		}
 		b.Insists = b.Strict && funnels[c] == TimedFunnel && (components[c].Compares() || components[c].Steered)
 		b.Awaited = b.Awaited || b.Strict && funnels[c].Waits(*b)
+		orders := b.Bypassed && (b.Strict || funnels[c] != NoFunnel) && components[c].IfStuck != Pass
+		for from := range ways.into(c) {
+			found[from].Exposed = found[from].Exposed || (orders || b.Exposed && components[c].Edge != Effect) && overlap(&ways.sources[from], &ways.tied[c])
+		}
 		for from := range ways.into(c) { // Nothing may be marked as passing at a join that was told to wait.
 			beforeStrict[from] = beforeStrict[from] || components[c].IfStuck == Wait
 		}

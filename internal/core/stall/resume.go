@@ -65,10 +65,10 @@ func lastTurn(log *ledger.Speculative, c int) record.Origin {
 	return account.Last.Origin().Corrected(&log.View.Clock, account.ClockEpoch)
 }
 
-// Straggles reports whether a value is from before the last turn of a join that a path goes round, and that keeps its sources in order.
+// Straggles reports whether a value is from before the last turn of a join that a path goes round, and that would move it behind that turn.
 func Straggles(g *graph.Graph, c int, origin, last *record.Origin) bool {
 	bypass := g.Bypass(c)
-	return bypass.Strict && !bypass.Mixed && g.Language >= graph.ChoicesSince && last.Seq != 0 &&
+	return bypass.Bypassed && !bypass.Mixed && g.Language >= graph.ChoicesSince && last.Seq != 0 &&
 		origin.Seq != record.BeginSeq && origin.Compare(last) < 0 && !origin.SharesTurn(last)
 }
 

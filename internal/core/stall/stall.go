@@ -43,7 +43,7 @@ func (s Stops) IsPlaced(c int) bool {
 
 // holdsUp reports whether a component is stopped, and others may have to wait for it. Nothing waits for a device, a clock
 // or a loop, whose values enter the order only as it emits them, or for a component that emits nothing.
-// But the readings and answers that a device has saved are waited for if their paths could change places otherwise.
+// But the readings and answers that a device has saved, and the timers of the others, are waited for if their paths could change places otherwise.
 func (s Stops) holdsUp(c int) bool {
 	if !s.Has(c) {
 		return false
@@ -51,10 +51,12 @@ func (s Stops) holdsUp(c int) bool {
 	spec := &s.Graph.Components[c]
 	closesLoop := slices.ContainsFunc(spec.From, func(link shape.Link) bool { return link.Component >= c })
 	isInput := spec.Edge == shape.Input || spec.Edge == shape.Source && spec.Broker != nil // The broker's messages enter the order as they are saved.
-	if spec.Inbox != "" && s.Graph.Bypass(c).Awaited {
+	isClock := spec.Edge == shape.Inner && (len(spec.From) == 0 || closesLoop || spec.FollowsOnly())
+	bypass := s.Graph.Bypass(c)
+	if exposed := bypass.Exposed && s.Graph.Language >= graph.ChoicesSince; spec.Inbox != "" && (bypass.Awaited || exposed) || isClock && exposed {
 		return true
 	}
-	return isInput || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop && !spec.FollowsOnly()
+	return isInput || spec.Edge == shape.Inner && len(spec.Ports) > 0 && !isClock
 }
 
 // Downstream marks the components that a stopped one may hold up. It returns nil if there are none.

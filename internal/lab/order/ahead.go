@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // By rule 4, a timer that does not wait for what is stuck goes ahead of it, on all paths. No value changes its place for that.
@@ -14,6 +15,8 @@ type lead struct {
 	placed
 	timer  *call
 	pushed bool
+	// follows is set if a later timer had passed it. It then goes after all that were due by that time.
+	follows view.Noted
 }
 
 // noteAhead follows a timer that has gone ahead of a turn, which must be no earlier than what can have been stuck, and need not be waited for.
@@ -33,6 +36,15 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 		}
 	}
 	j.failf(made.component, "has its timer %v go ahead of %v, though nothing so early is stuck that it may pass", made, moment(turn.Time))
+}
+
+// noteReturn follows a timer that has gone ahead as if it were due at a time. That may be its return, if a later one has passed it.
+func (j *Judge) noteReturn(made *call, at int64) {
+	if due := made.due.At; at > due && at <= made.present+leeway && due < j.log.Corrected(j.latestAhead) {
+		made.ahead.follows = view.Noted{At: at, Epoch: j.runners}
+	} else if due > j.log.Corrected(j.latestAhead) {
+		j.latestAhead = made.due
+	}
 }
 
 // isAheadOfTurn reports whether a value stems from a timer that went ahead of the very same turn.
@@ -111,7 +123,7 @@ func (j *Judge) hasHadSince(c int, at, since int64) bool {
 		})
 	}
 	timers := j.replay.Timers(c)
-	return slices.ContainsFunc(p.inlets, waits) || len(timers) > 0 && timers[0].Due <= at ||
+	return slices.ContainsFunc(p.inlets, waits) || len(timers) > 0 && j.timeOfPlace(c, timers[0], 0) <= at ||
 		slices.ContainsFunc(p.calls, func(made *call) bool { return made.present >= since && isEarly(made.placed) })
 }
 
@@ -122,7 +134,7 @@ func (j *Judge) isAheadOf(first, later *call) bool {
 		return false
 	}
 	turn, other := first.ahead.at(j.clock), later.at(j.clock)
-	if later.ahead != nil && !later.ahead.pushed && !slices.Contains(first.stopped, later.ahead.timer.component) {
+	if later.ahead != nil && !later.ahead.pushed && !j.wasDueBy(first.ahead.timer, j.log.Corrected(later.ahead.follows)) && !slices.Contains(first.stopped, later.ahead.timer.component) {
 		return turn.Compare(new(later.ahead.at(j.clock))) < 0
 	}
 	return turn.Compare(&other) <= 0

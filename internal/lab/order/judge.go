@@ -292,7 +292,7 @@ func (j *Judge) compareWithCase() {
 	slices.SortStableFunc(j.entered, func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.first.At, b.first.At))
 	})
-	moved, at := len(j.clock.Corrections) > 0, int64(0)
+	moved, at := len(j.clock.Corrections) > 0 || j.log.Corrected(j.deployed) != j.deployed.At, int64(0)
 	for _, e := range j.entered {
 		at = max(at, e.at(j.clock).Time)
 		sent, moved = append(sent, trial.Sent{Component: e.input, Value: e.Value, At: time.Unix(0, at)}), moved || at != e.Origin.Time

@@ -3,6 +3,7 @@ package order
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -55,6 +56,7 @@ type call struct {
 	// stopped lists the components that were paused or had no host, and away the latter.
 	stopped, away []int
 	present       int64
+	margin        time.Duration
 }
 
 const noInput = -1
@@ -138,7 +140,7 @@ func (j *Judge) repeat(told runner.Testimony) {
 func (j *Judge) newCall(told runner.Testimony, input int, origin record.Origin, first view.Noted) *call {
 	made := &call{
 		component: told.Component, number: len(j.parts[told.Component].calls), input: input,
-		placed: placed{origin, j.runners, first}, stopped: slices.Clone(told.Paused), present: told.Present, clock: j.clock,
+		placed: placed{origin, j.runners, first}, stopped: slices.Clone(told.Paused), present: told.Present, margin: told.Margin, clock: j.clock,
 	}
 	for c, host := range j.plan.Placement {
 		if host == 0 {
@@ -206,6 +208,8 @@ func (j *Judge) ring(told runner.Testimony) {
 	ended, late := made.Noted(j.runners), t.Late.Spanning(j.clock, t.Noted)
 	if p.live && !j.replay.Instance(c).Paced {
 		ended, late = view.Noted{At: made.Now, Epoch: j.runners}, t.Late
+	} else if own := j.timeOfPlace(c, t, j.runners); own > made.Time { // It has the place of a value.
+		ended = view.Noted{At: own, Epoch: j.runners}
 	}
 	made.Birth = late.Birth(ended)
 	made.Origin = made.Dated(j.clock)
@@ -213,6 +217,7 @@ func (j *Judge) ring(told runner.Testimony) {
 	j.checkTimerTime(made, t, told)
 	if j.shareNextPlace(made, t, told); place.IsAhead() {
 		j.noteAhead(made, place.Turn().Origin())
+		j.noteReturn(made, place.Due().Time)
 	}
 	j.Tally["timers"]++
 	j.make(made, trial.Call{Timer: &t, Now: told.Now, Margin: told.Margin})
@@ -227,10 +232,24 @@ func (j *Judge) placeOfTimer(c int, t trial.Timer, told runner.Testimony) record
 	}
 	if len(p.calls) > 0 {
 		if last := p.calls[len(p.calls)-1].at(j.clock); origin.Compare(&last) <= 0 {
-			return origin.Behind(&last)
+			origin = origin.Behind(&last)
 		}
 	}
+	// One that a step has left overdue may follow all that other components took before the plan.
+	isStepped := len(j.clock.Corrections) > 0 && (j.clock.HasOutageSince(t.Noted.Epoch) || t.Late.Before.Epoch != 0)
+	if turn := told.Origin.Turn().Origin(); isStepped && told.Origin.Depth == 0 && turn.Compare(&origin) > 0 && turn.Time <= j.planned {
+		return turn
+	}
 	return origin
+}
+
+// timeOfPlace is when a timer is due. A block that sees the present places it earlier, by the margin of the host that set it,
+// if that was since an epoch. Runners forget that margin at a plan, but the leader does not.
+func (j *Judge) timeOfPlace(c int, t trial.Timer, since uint64) int64 {
+	if setter := j.parts[c].setters[t.Name]; j.parts[c].live && setter != nil && setter.epoch >= since {
+		return t.Due - int64(setter.margin)
+	}
+	return t.Due
 }
 
 // shareNextPlace follows a timer that has gone before an earlier value, since that value sees a time at which the timer is due.
@@ -239,8 +258,13 @@ func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony)
 	if told.Origin.Depth == 0 && told.Origin.Seq != 0 {
 		return
 	}
+	// An earlier value may be parked, so the run says whose place it is, unless a join has moved that.
+	isNamed := func(in *inlet) bool {
+		return len(in.waiting) > 0 && new(in.waiting[0].at(j.clock)).SharesTurn(&told.Origin)
+	}
+	named := slices.ContainsFunc(p.inlets, isNamed)
 	for _, in := range p.inlets {
-		if len(in.waiting) == 0 {
+		if len(in.waiting) == 0 || named && !isNamed(in) {
 			continue
 		}
 		next := in.waiting[0].at(j.clock)

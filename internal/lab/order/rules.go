@@ -262,9 +262,15 @@ func (j *Judge) letsPass(c *call) bool {
 }
 
 // hasGoneRound reports whether a value has gone first while the other was stuck, and both are from sources of such a join in front.
+// The first may also share its connection with one, which could not go on otherwise.
 func (j *Judge) hasGoneRound(first, later *call) bool {
+	beside := []int{first.source()}
+	if !first.rings && first.cause != nil {
+		beside = slices.AppendSeq(beside, maps.Keys(j.parts[first.cause.component].sources))
+	}
 	for c := range j.parts[first.component].upstream {
-		if sources := j.parts[c].sources; sources[first.source()] && sources[later.source()] && j.letsPass(&call{component: c, stopped: first.stopped}) {
+		sources := j.parts[c].sources
+		if slices.ContainsFunc(beside, func(s int) bool { return sources[s] }) && sources[later.source()] && j.letsPass(&call{component: c, stopped: first.stopped}) {
 			return true
 		}
 	}

@@ -25,6 +25,8 @@ const (
 type timeline struct {
 	deployed view.Noted
 	entered  []entry
+	// latestAhead is when the latest timer was due that has gone ahead.
+	latestAhead view.Noted
 	// last is the time of the last record, which had that term. down is between the last two terms.
 	last view.Noted
 	term uint64
@@ -143,7 +145,7 @@ func (j *Judge) latestAtMost(due int64) int64 {
 func (j *Judge) notePlan() {
 	j.planned, j.firstStep, j.paused, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, false, j.log.LastSent(), j.log.LastSent()
 	for c, p := range j.parts {
-		if p.live || p.follows && j.plan.Retiming != nil && !j.readsALiveOne(c) { // One sees the present, and the other only its connection's times.
+		if p.live || len(p.inlets) == 1 && !p.timed && j.plan.Retiming != nil && !j.readsALiveOne(c) { // One sees the present, and the other only its connection's times.
 			p.clock = view.Noted{}
 		}
 		for _, in := range p.inlets {

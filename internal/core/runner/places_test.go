@@ -1,0 +1,92 @@
+package runner
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// See journal/bugs/rare-swaps-in-the-one-test.md.
+
+func TestTwoValuesThatWereOvertakenAtDifferentJoinsShareNoTurn(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "a" { type = int }; input "b" { type = int }; input "c" { type = int };
+		merge "first" { from = [a, b] }; merge "second" { from = [first, c] };
+		map "same" {; from = second; to = value;}; map "less" {; from = same; to = -value;}; output "out" { from = [second, less] }`)
+	o.without("b", "c", "out")
+	o.tellLater("b", "3")
+	o.tellLater("c", "2")
+	o.tellLater("a", "1")
+	o.without("b", "out")
+	o.without("out")
+	o.without()
+	o.shows("out", "1 -1 2 -2 3 -3")
+}
+
+func TestTimersThatGoAheadTogetherShareNoTurnAfterAPlan(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; delay "late" {; from = door; for = "10s";};
+		map "less" {; from = late; to = -value;}; output "out" { from = [late, less] }`)
+	o.tellLater("door", "1")
+	o.live(o.now + int64(5*time.Second))
+	o.tell("door", "2", "3")
+	o.without("door")
+	o.tellLater("door", "4")
+	o.live(o.now + int64(3*time.Second))
+	o.without("door")
+	o.live(o.now + int64(10*time.Second))
+	o.shows("out", "1 -1 2 -2 3 -3")
+}
+
+func TestATimerThatReturnsGoesAheadBehindThoseThatPassedIt(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};
+		sequence "near" {; from = far; key = value; steps = [{ emit = -value }, { wait = "20s", emit = 0 }];}; output "out" { from = [far, near] }`)
+	o.lasting = true
+	o.tellLater("door", "1")
+	o.tellLater("door", "2")
+	door, far := o.positions([]string{"door"})[0], o.positions([]string{"far"})[0]
+	o.pause(door, far)
+	o.tellLater("door", "3")
+	o.live(o.now + int64(25*time.Second))
+	o.pause(door)
+	o.live(o.now + int64(time.Second))
+	o.shows("out", "1 -1 2 -2 0 0 10 -10 20 -20")
+}
+
+func TestATimerThatAValuePushesKeepsItsTime(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "a" { type = int }; input "b" { type = int }; input "c" { type = int }; input "d" { type = int };
+		delay "first" {; from = [a, b]; for = "5s";}; delay "second" {; from = [first, c]; for = "6s"; if_stuck = "wait";};
+		merge "both" { from = [second, d] }; output "out" { from = both }`)
+	o.tellLater("c", "1")
+	due := o.now + int64(5*time.Second)
+	o.without("a", "both")
+	o.tellLater("a", "2")
+	o.tellLater("b", "3")
+	o.tellLater("d", "4")
+	o.live(o.now + int64(6*time.Second))
+	o.without("a")
+	if clock := o.saved.Accounts[o.positions([]string{"both"})[0]].Clock; !strings.Contains(o.printed("out"), "1") || clock < due {
+		t.Errorf("out has %s, and the join has seen a time %v before the wait's end", o.printed("out"), time.Duration(due-clock))
+	}
+}
+
+func TestATimerThatAStepLeavesOverdueKeepsItsPathsInOrder(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; input "bell" { type = int }; delay "late" {; from = door; for = "1m";};
+		merge "join" {; from = [late, bell]; if_stuck = "wait";}; map "echo" {; from = join; to = value;}; output "chime" { from = [join, echo] };
+		map "a" {; from = late; to = -value;}; map "b" {; from = a; to = value;}; output "panel" { from = [join, b] }`)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.without()
+	o.tellLater("door", "1")
+	o.restartAll(20 * tenth)
+	o.without()
+	o.tellLater("bell", "2")
+	o.retime(view.Retiming{By: int64(3 * time.Hour), Joins: true})
+	o.without()
+	o.live(o.now + int64(time.Second))
+	o.shows("panel", "2 1 -1")
+}
