@@ -1,40 +1,48 @@
 package disk
 
 import (
+	"crypto/rand"
+	"encoding/hex"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
-// After a failed sync, Linux keeps a file's pages in its cache and marks them clean. The file then reads as sound, a second
-// sync succeeds without writing, and the bytes are gone at the next power cut. The test leaves b's file as such a sync would,
-// and later empties that same file through a link. By then b is the only holder left that has had the value.
-func TestALargeValueWhoseSyncOnceFailedSurvivesTheLossOfTheOtherCopy(t *testing.T) {
+// journal/bugs/blob-failed-sync.md
+func TestALargeValueWhoseSyncFailedOutlivesTheOtherHolder(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	a := NewDevice(t, "a").Found("storage")
-	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")
-	a.HeldBy("a", "b", "c")
-	a.Deploy(Frames)
+	a := Mains(t, "a").Found("storage")
+	b, lost := Mains(t, "b"), filepath.Join(t.TempDir(), "lost")
+	b.Impose("lost_blob", lost)
+	b.Join(a, "storage")
+	c := Mains(t, "c").Join(a, "storage")
+	a.Deploy(`input "in" { type = string }
+		output "out" { from = in }`)
+	for _, d := range []*Device{a, b, c} {
+		d.Await("three holders", Whole)
+	}
 	c.Host.Stop()
-	SendFrames(t, a.Dir, 1)
-	AwaitBlobs(t, b.Dir, 1)
 
-	b.Kill()
-	sealed, cached := BlobFiles(b.Dir)[0], filepath.Join(t.TempDir(), "cached")
-	Must(t, os.Link(sealed, cached))
-	Must(t, os.Rename(sealed, sealed+".part"))
-	b.Run()
-	Eventually(t, "b holds the value", func() bool {
-		_, err := os.Stat(sealed)
-		return err == nil
-	})
+	noise := make([]byte, 512<<10)
+	_, _ = rand.Read(noise)
+	sent := `"before"` + "\n" + strconv.Quote(hex.EncodeToString(noise)) + "\n" + `"after"` + "\n"
+	if said := Expect(t, 0, "", sent, "send", "in", "--dir", a.Dir); strings.Count(said, "saved") != 3 {
+		t.Fatalf("the outcomes are %s", said)
+	}
 
 	KillTogether(a, b)
-	Must(t, os.WriteFile(cached, make([]byte, len(Read(t, cached))), 0o600))
+	unwritten, err := os.Stat(lost)
+	Must(t, err)
+	Must(t, os.WriteFile(lost, make([]byte, unwritten.Size()), 0o600)) // The cache goes, and no later sync wrote those pages.
 	b.Run()
-	ReceiveFrames(t, c.Run().Dir, 1)
+	c.Run().Await("a majority", HasMajority)
+	if got := c.Do("recv", "out", "--count", "3"); got != sent {
+		t.Errorf("%d bytes were delivered, which are not the %d that were saved", len(got), len(sent))
+	}
 }

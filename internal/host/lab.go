@@ -110,6 +110,7 @@ func (l *lab) apply(c *Conditions) {
 	l.current.Store(c)
 	l.faults.SetStalled(c.DiskStalled)
 	l.faults.SetFull(c.DiskFull)
+	l.faults.FailBlobSync(c.LostBlob)
 	l.profileInto(c.CPUProfile)
 
 	var rules sync.Map

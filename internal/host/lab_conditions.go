@@ -34,6 +34,7 @@ type Conditions struct {
 	Stopped     []ident.Body `json:"stopped,omitempty"`      // their members freeze without a word
 	DiskStalled bool         `json:"disk_stalled,omitempty"` // syncs do not return
 	DiskFull    bool         `json:"disk_full,omitempty"`    // writes fail
+	LostBlob    string       `json:"lost_blob,omitempty"`    // one sync of a large value fails, and its file is linked here
 	CPUProfile  string       `json:"cpu_profile,omitempty"`  // taken while this is set; PATH.heap follows
 
 	// These count only as they are when the host is opened.

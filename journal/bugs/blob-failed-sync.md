@@ -10,4 +10,5 @@
 
 **Cost.** A value that was part-way at a restart is written twice. Its pieces are not fetched again.
 
-**Test.** `TestAFileWhoseSyncFailedIsWrittenAgain`.
+**Tests.** `TestAFileWhoseSyncFailedIsWrittenAgain` has a model of a disk. `TestALargeValueWhoseSyncFailedOutlivesTheOtherHolder` has real hosts and stores, and needs no root: the lab fails one sync, and the test later wipes that very file, as a power cut would drop its pages.
+It fails if a file that an earlier run wrote is sealed as it is, and if the store seals one whose sync has failed.

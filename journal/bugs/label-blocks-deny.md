@@ -10,4 +10,4 @@ ambiguous, and its command ran on.
 **Fix.** An identity of at least the 12 digits that commands print wins over any name. A shorter prefix that is also a name is still refused as
 ambiguous, since letting it win would send `--body cafe` to a Body whose identity happens to start so.
 
-**Test.** `TestANameCannotHideAnIdentity`, which failed before.
+**Tests.** `TestANameCannotHideAnIdentity`, and `TestADeniedCommandStopsThoughAnotherBodyIsNamedAfterItsBody` on real hosts. Both fail without the fix.

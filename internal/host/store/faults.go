@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +14,8 @@ import (
 // Faults makes a Store's disk misbehave, for fault runs. The zero value is a healthy disk.
 type Faults struct {
 	full atomic.Bool
+	// lostBlob is the path for FailBlobSync, or nil.
+	lostBlob atomic.Pointer[string]
 
 	mu      sync.Mutex
 	resumed chan struct{} // not nil while syncs are stalled
@@ -19,6 +23,17 @@ type Faults struct {
 
 // SetFull makes writes fail as on a full disk, or lets them succeed again.
 func (f *Faults) SetFull(full bool) { f.full.Store(full) }
+
+// FailBlobSync makes one sync of a large value fail, unless link is empty or exists. Its file stays readable, as in a kernel's
+// cache. It is linked there, so that a test can later wipe what the disk never got.
+func (f *Faults) FailBlobSync(link string) { f.lostBlob.Store(&link) }
+
+func (f *Faults) writeBack(path string) error {
+	if link := f.lostBlob.Load(); link != nil && *link != "" && strings.HasSuffix(path, unsealed) && os.Link(path, *link) == nil {
+		return unix.EIO
+	}
+	return nil
+}
 
 // SetStalled makes syncs hang, or lets them finish. Closing the Store fails those that hang.
 func (f *Faults) SetStalled(stalled bool) {

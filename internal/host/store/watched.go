@@ -210,6 +210,9 @@ func (f *watchedFile) sync(sync func() error) error {
 		if err := f.fs.opts.Faults.awaitResume(f.fs.impatient); err != nil {
 			return err
 		}
+		if err := f.fs.opts.Faults.writeBack(f.path); err != nil {
+			return err
+		}
 		sleepThread(f.fs.opts.SyncDelay)
 		f.fs.syncs.Add(1)
 		return inOrder(f.release, sync)
