@@ -63,3 +63,18 @@ output "news" {; from = [order, other]; keep = 1;}`, ";", "\n"))
 		t.Errorf("the call gave %d with %+v, and its repeat %d with %+v", status, first, again, second)
 	}
 }
+
+func TestARepeatedCallGetsItsAnswerInAWiderType(t *testing.T) {
+	NeedCurl(t)
+	t.Parallel()
+	const source = "input \"order\" { type = { call = string, seats = int%s } }\noutput \"news\" {\nfrom = order\nkeep = \"1h\"\n}"
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(fmt.Sprintf(source, ""))
+	app := Issue(t, d.Dir, "use")
+	app.CurlCall("key", 2)
+	app.CurlCall("key", 2) // A repeat stores its outcome.
+	d.Deploy(fmt.Sprintf(source, ", note = optional(string)"))
+	if status, got := app.CurlCallWithin("5s", "key", 2); status != 200 || got.Seats != 2 {
+		t.Errorf("the repeat gave %d with %+v", status, got)
+	}
+}

@@ -62,4 +62,5 @@ The search for an answer and the wait for an empty way stay. They keep a first 4
 A call with a key now asks the leader once more. It also takes a third commit, unless it is a first try that was answered, under one program, and no component before the output forks its value.
 
 At first the record said only that the call had been answered. An independent tester (a model) gave a call two answers, and once `keep` had dropped the first, its repeat got the second, as in `3b4e5495`.
-The record now has the answer's hash, and a try that finds another gives 504. So does one whose answer a deploy has converted to other text. `TestARepeatedCallDoesNotGetASecondAnswerOnceItsFirstHasGone` failed before.
+The record now has the answer's stream and number, and a try that finds another gives 504. `TestARepeatedCallDoesNotGetASecondAnswerOnceItsFirstHasGone` failed before.
+Commit `b126b82d` stored a hash of its text instead, which that tester broke with a deploy that adds an optional field (`TestARepeatedCallGetsItsAnswerInAWiderType`).

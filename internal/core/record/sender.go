@@ -3,7 +3,6 @@ package record
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
@@ -53,10 +52,11 @@ type Conclude struct {
 	Outcome   CallOutcome `json:"outcome" since:"6"`
 }
 
-// CallOutcome has the hash of a call's answer, or the clipped cause of its failure.
+// CallOutcome has the stream of a call's answer and its number there, or the clipped cause of its failure.
 type CallOutcome struct {
-	Answer  ident.Hash `json:"answer,omitzero" since:"6"`
-	Failure string     `json:"failure,omitempty" since:"6"`
+	Stream  string `json:"stream,omitempty" since:"6"`
+	Seq     uint64 `json:"seq,omitempty" since:"6"`
+	Failure string `json:"failure,omitempty" since:"6"`
 }
 
 // ConcludeSince is the first version that has the record Conclude.

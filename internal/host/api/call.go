@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -160,7 +161,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 }
 
 // await returns a saved call's answer or failure, or says why its outcome is unknown.
-func (d *callWatcher) await(r *Request, id string, fresh bool, expected expectation, patience time.Duration) (json.RawMessage, error) {
+func (d *callWatcher) await(r *Request, id string, fresh bool, expected expectation, patience time.Duration) (client.Delivery, error) {
 	ctx, cancel := context.WithTimeoutCause(r.Context(), patience, api.Errorf(body.Unavailable, "the value is saved, but no answer has come in %v", patience))
 	defer cancel()
 	var setback string
@@ -170,7 +171,7 @@ func (d *callWatcher) await(r *Request, id string, fresh bool, expected expectat
 			return first.answer, first.err
 		case failure := <-expected.failures:
 			if failure.err != nil {
-				return nil, failure.err
+				return client.Delivery{}, failure.err
 			}
 			if setback = failure.cause; !failure.final {
 				continue
@@ -178,7 +179,7 @@ func (d *callWatcher) await(r *Request, id string, fresh bool, expected expectat
 			failed := api.Errorf(api.Failed, "%s", failure.cause)
 			switch ended, sole := d.awaitEnd(ctx, r, failure.failedAt, fresh, expected); {
 			case sole:
-				return nil, failed
+				return client.Delivery{}, failed
 			case ended:
 				return d.answerOr(ctx, r.Body, id, failed)
 			}
@@ -187,7 +188,7 @@ func (d *callWatcher) await(r *Request, id string, fresh bool, expected expectat
 			if setback != "" {
 				err = api.Errorf(body.Unavailable, "%s; it has failed at %s, but the program could still answer it", access.AsFailure(err).Reason, setback)
 			}
-			return nil, access.WithDoubt(err, true)
+			return client.Delivery{}, access.WithDoubt(err, true)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,7 @@ import (
 )
 
 type callResult struct {
-	answer json.RawMessage
+	answer client.Delivery
 	err    error
 	// failedAt and cause are set in their place for a failure. It is final if the program's shape leaves the call no other value.
 	failedAt, cause string
@@ -28,7 +27,7 @@ type finder struct {
 	client *client.Client
 	output string
 	// judge says what a value in which an id occurs means for that call, if anything.
-	judge func(text []byte, id string) (callResult, bool)
+	judge func(d client.Delivery, id string) (callResult, bool)
 	// watcher gives the values of fresh.
 	watcher *client.Receiver
 	fresh   *search
@@ -51,14 +50,14 @@ type search struct {
 }
 
 // openFinder watches an output from now on, and calls fail when it no longer can.
-func openFinder(ctx context.Context, c *client.Client, output string, fail func(error), judge func([]byte, string) (callResult, bool)) (*finder, error) {
+func openFinder(ctx context.Context, c *client.Client, output string, fail func(error), judge func(client.Delivery, string) (callResult, bool)) (*finder, error) {
 	watcher, err := c.Receiver(ctx, output, client.ReceiverOptions{Watch: true})
 	if err != nil {
 		return nil, err
 	}
 	f := &finder{ctx: ctx, client: c, output: output, judge: judge, watcher: watcher, fresh: &search{waiting: map[string][]chan<- callResult{}}}
 	go func() {
-		err := follow(ctx, watcher, func(d client.Delivery) { f.deal(f.fresh, d.Value) })
+		err := follow(ctx, watcher, func(d client.Delivery) { f.deal(f.fresh, d) })
 		fail(err)
 		f.end(f.fresh, err)
 	}()
@@ -131,7 +130,7 @@ func (f *finder) readKept(ctx context.Context, s *search) error {
 			f.shutLocked(s)
 			f.mu.Unlock()
 		}
-		f.deal(s, d.Value)
+		f.deal(s, d)
 		if s.dealt.Store(d.Seq); d.Seq >= newest {
 			giveTurn()
 		}
@@ -145,15 +144,15 @@ func (f *finder) readKept(ctx context.Context, s *search) error {
 // beforeID comes before a call's id in the JSON that a watcher gives.
 var beforeID = []byte(`"` + callField + `":"`)
 
-func (f *finder) deal(s *search, text []byte) {
+func (f *finder) deal(s *search, d client.Delivery) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var judged []string
-	for _, rest, found := bytes.Cut(text, beforeID); found; _, rest, found = bytes.Cut(rest, beforeID) {
+	for _, rest, found := bytes.Cut(d.Value, beforeID); found; _, rest, found = bytes.Cut(rest, beforeID) {
 		id, _, _ := bytes.Cut(rest, []byte{'"'})
 		if calls := s.waiting[string(id)]; calls != nil && !slices.Contains(judged, string(id)) {
 			judged = append(judged, string(id))
-			if result, ours := f.judge(text, string(id)); ours {
+			if result, ours := f.judge(d, string(id)); ours {
 				conclude(calls, result)
 			}
 		}

@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -17,28 +17,28 @@ import (
 // See journal/bugs/repeated-call-changes-outcome.md.
 
 // conclude takes a try's answer or failure, and returns what its caller is to be told. With fresh, this try has saved the value.
-func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer json.RawMessage, err error) (json.RawMessage, error) {
+func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer client.Delivery, err error) (json.RawMessage, error) {
 	call := record.Conclude{FirstName: firstName, Sender: hookSender(r, firstName).Name}
 	if call.Sender == "" || err != nil && access.AsFailure(err).Code != api.Failed {
-		return answer, err
+		return answer.Value, err
 	}
 	latest, doubt := stream.Latest(r.Context(), r.Body)
 	switch {
 	case doubt != nil:
 		return nil, access.WithDoubt(doubt, true)
 	case r.Body.View().Version < record.ConcludeSince, err == nil && fresh && latest == d.program && d.leavesNoCopy:
-		return answer, err
+		return answer.Value, err
 	case err != nil:
 		call.Outcome.Failure = record.Clip(access.AsFailure(err).Reason)
 	default:
-		call.Outcome.Answer = ident.Sum(answer)
+		call.Outcome = record.CallOutcome{Stream: answer.Stream, Seq: answer.Seq}
 	}
 	stored, doubt := access.Submit(r.Context(), r.Body, record.Command{Conclude: &call})
 	switch {
 	case doubt != nil:
 		return nil, access.WithDoubt(doubt, true)
 	case *stored.Outcome == call.Outcome:
-		return answer, err
+		return answer.Value, err
 	case stored.Outcome.Failure != "":
 		return nil, api.Errorf(api.Failed, "%s", stored.Outcome.Failure)
 	}

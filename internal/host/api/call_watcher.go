@@ -109,15 +109,15 @@ func (d *callWatcher) run(open context.Context, all *desks, grant access.Grant, 
 }
 
 func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body, fail func(error)) (err error) {
-	d.answers, err = openFinder(ctx, c, d.output, fail, func(text []byte, id string) (callResult, bool) {
-		return callResult{answer: text}, isOfCall(text, id)
+	d.answers, err = openFinder(ctx, c, d.output, fail, func(got client.Delivery, id string) (callResult, bool) {
+		return callResult{answer: got}, isOfCall(got.Value, id)
 	})
 	if err != nil {
 		return err
 	}
-	d.failures, err = openFinder(ctx, c, shape.Errors, fail, func(text []byte, id string) (callResult, bool) {
+	d.failures, err = openFinder(ctx, c, shape.Errors, fail, func(got client.Delivery, id string) (callResult, bool) {
 		var f record.Failure
-		if json.Unmarshal(text, &f) != nil || !isOfCall(f.Value, id, "request") { // An effect's failure has its value there.
+		if json.Unmarshal(got.Value, &f) != nil || !isOfCall(f.Value, id, "request") { // An effect's failure has its value there.
 			return callResult{}, false
 		}
 		onTheWay, final := d.placeOf(ctx, b, f.Component)
@@ -174,21 +174,21 @@ func (d *callWatcher) expect(id string, kept bool) expectation {
 
 // answerOr returns a call's answer if the output keeps one by now, and otherwise its failure.
 // A call can have both if a deploy has since taken a fork out of its way.
-func (d *callWatcher) answerOr(ctx context.Context, b *host.Body, id string, failure error) (json.RawMessage, error) {
+func (d *callWatcher) answerOr(ctx context.Context, b *host.Body, id string, failure error) (client.Delivery, error) {
 	result := make(chan callResult, 1)
 	s, stop := d.answers.seek(id, true, result)
 	defer stop()
 	// A search is not told that it has seen all, or that nothing is kept. A new watcher's place and the output's counts say so.
 	watcher, err := d.answers.client.Receiver(ctx, d.output, client.ReceiverOptions{Watch: true})
 	if err != nil {
-		return nil, access.WithDoubt(err, true)
+		return client.Delivery{}, access.WithDoubt(err, true)
 	}
 	_, end := watcher.Place()
 	_ = watcher.Close(ctx) // A watcher has nothing to save.
 	for pause := time.Millisecond; ; pause = min(2*pause, longestLook) {
 		counts, err := access.Ask(ctx, b, body.Question{Traffic: true, Current: true})
 		if err != nil {
-			return nil, access.WithDoubt(err, true)
+			return client.Delivery{}, access.WithDoubt(err, true)
 		}
 		output, exists := counts.Traffic[d.output]
 		if s.dealt.Load() >= end || exists && output.Unacknowledged == 0 {
@@ -198,7 +198,7 @@ func (d *callWatcher) answerOr(ctx context.Context, b *host.Body, id string, fai
 		case first := <-result:
 			return first.answer, first.err
 		case <-ctx.Done():
-			return nil, access.WithDoubt(context.Cause(ctx), true)
+			return client.Delivery{}, access.WithDoubt(context.Cause(ctx), true)
 		case <-time.After(pause):
 		}
 	}
