@@ -136,10 +136,12 @@ An exact record would spare only those whose last ping was within the `expiry`.
 
 Every repeat counted as new, since none of those dates may be stored or sent.
 
-**Fix.** The leader keeps the last message's time in memory, and a repeat that only an earlier leader could date counts as a year old. The host marks a repeat at QoS 1 with the event that version 5 has for QoS 2.
+**Fix.** The leader keeps the last message's time in memory, and a repeat that only an earlier leader could date counts from the start of its client's last connection, which version 5 stores.
+At first it counted as a year old, and an independent tester (a model) saw a command of 2 s outlast an `expiry` of a day. If that connection was too short to carry the repeat, the earlier wait is forgotten, as in `3b4e5495`.
+The host marks a repeat at QoS 1 with the event that version 5 has for QoS 2.
 It then takes the mark back, which a leader of `3b4e5495` would keep for a later message. The simulator's checker of ages now runs at version 5 too.
 
-**Cost.** Until the version rises, a repeat after an election outlasts any expiry, and is reported.
+**Cost.** Until the version rises, a fresh repeat after an election expires if its connection was older than the `expiry`, and is reported.
 
 **Tests.** `TestARepeatAtVersion5CountsFromItsClientsLastMessage` and `TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld` failed before. `TestARepeatAmidAnUpgradeKeepsItsAge` runs beside a host of the release.
 

@@ -73,11 +73,16 @@ func (b *Broker) noteSpoke(s *session) {
 	}
 }
 
-// recallLoss follows the loading of a session. Before RepeatsSince only the last leader's memory had that moment.
+// recallLoss follows the loading of a session. Before RepeatsSince only the last leader's memory had that moment,
+// and the log has only the start of the connection.
 func (b *Broker) recallLoss(s *session) {
-	if s.Port == nil && s.LostAt == (view.Noted{}) && (!b.datesRepeats() || !s.connected()) {
+	if s.Port != nil || s.LostAt != (view.Noted{}) || b.datesRepeats() && s.connected() {
+		return
+	}
+	if s.LostAt = s.Came.At; s.LostAt == (view.Noted{}) {
 		s.LostAt = b.at(b.facts.Now - untimedAge)
 	}
+	s.LostAt.At -= int64(s.Came.Doubt)
 }
 
 // storeLosses follows the rise to RepeatsSince.

@@ -138,3 +138,15 @@ func TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld(t *testing.T) {
 		r.expectReports(expiredRepeat)
 	})
 }
+
+func TestARepeatAfterAnElectionAtVersion5IsNoOlderThanItsLastConnection(t *testing.T) {
+	r := newRig(t)
+	r.facts.View.Version = 5
+	phone := r.client(lasting("phone"))
+	r.wait(30 * time.Second)
+	phone.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
+	phone.closed = true
+	r.settle()
+	r.elect()
+	r.expectRepeat("door=unlock q0 for 70s")
+}
