@@ -38,7 +38,7 @@ Each fix of the product has a test that failed before, in `runner/places_test.go
 
 | Seeds | Cause | Fix |
 |---|---|---|
-| 3005405 | Nothing waited for the start value of a variable without a host. Another start value went first, and hid its shorter paths. | It is stuck like any value. |
+| 3005405 | Nothing waited for the start value of a variable without a host. Another start value went first, and hid its shorter paths. | It is stuck like any value, if its paths meet. |
 | By reading | A join did not move a start value that others had passed, so paths behind it lost the order that it chose. | It does. |
 | 3069008 | Start values have one time, and kept no more of their origins in front of a gate. It took them by its inputs' order, with no fault. | They keep whole origins where two inputs can bring them. |
 | 3029841, 3032702, 3035030 | Values passed a stopped clock's tick at a join or gate, and the tick fell behind on that path only. A device's saved reading did the same at a gate. | Such a source is waited for if its own paths go round. An open join marks what passes it. |
@@ -70,6 +70,7 @@ Each fix of the product has a test that failed before, in `runner/places_test.go
 Every clock or device whose paths meet anywhere could be waited for. One dead sensor with a saved reading would then stop gates that none of its paths goes round.
 A timer that has been passed could take the place of its return without the saved fact. Any lost host's timers would then follow later ones.
 
-**Wrong guesses.** We thought that two start values must not share a turn behind a join, but each keeps its paths' order there. And the first timer that took the place of its return made the next one be born at that time.
+**Wrong guesses.** At first everything waited for a start value (`49db7252`). That stopped a gate whose variable no host can run, which must use the start that the deploy gives it, and `TestAGateDoesNotRaceItsVariableOnAFirstDeploy` hung.
+We thought that two start values must not share a turn behind a join, but each keeps its paths' order there. And the first timer that took the place of its return made the next one be born at that time.
 
 **Cost.** A gate now waits for more, as [the manual](../../docs/order.md#while-a-component-does-not-run) says. A value that is ahead takes no chain, and a moved one has up to two more bytes. None of this has been timed.

@@ -208,7 +208,8 @@ func (f *search) links(c int) (edges []int) {
 
 func (f *search) writer(edge int) int { return f.Graph.Streams[f.Graph.Edges[edge].Stream].Owner }
 
-// stuckAt returns what is in front of a stopped component, and the start value that it has yet to give.
+// stuckAt returns what is in front of a stopped component, and the start value that it has yet to give, if that has paths to keep in order.
+// A gate needs no more than the deploy has told it.
 func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 	for _, edge := range edges {
 		if origin, waits := f.log.Waiting(edge); waits {
@@ -227,7 +228,9 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 	if origin, known := BeforeTimers(f.log, c); known {
 		found = append(found, stuck{origin: origin, cause: c, behind: c})
 	}
-	if account := &f.log.Accounts[c]; f.Graph.Components[c].Begins && !account.Begun && account.Version == 0 && f.Graph.Language >= graph.ChoicesSince {
+	account := &f.log.Accounts[c]
+	owesStart := f.Graph.Components[c].Begins && !account.Begun && account.Version == 0
+	if owesStart && f.Graph.Bypass(c).Tied && f.Graph.Language >= graph.ChoicesSince {
 		found = append(found, stuck{origin: record.Origin{Time: f.log.Beginning(c), Seq: record.BeginSeq}, cause: c, behind: c})
 	}
 	return found

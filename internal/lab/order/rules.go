@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -297,8 +298,8 @@ func (j *Judge) noteTurn(made *call) {
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
 func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	p, began := j.parts[first.component], ancestry[len(ancestry)-1].component
-	// Nothing waits for a clock or a loop that is stopped.
-	if j.parts[began].live && j.parts[began].timed {
+	// Nothing waits for a clock or a loop that is stopped, or for a start value whose paths never meet.
+	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq && !j.graph.Bypass(began).Tied {
 		return slices.Contains(first.stopped, began)
 	}
 	// In a full Body, timers may be what makes room. In front of a gate, a join that says "pass" lets other sources go as far.
