@@ -113,6 +113,7 @@ type Action struct {
 	// Handed is the Body's time when the value that led to this one was saved, or its timer was due, and Now is the Body's time now.
 	Handed, Now time.Time
 	// BeforeOutage is Handed as it was first noted, if the Body has been down since then, and is otherwise zero.
+	// Its Epoch is negative if that time was the end of a wait, which came only after the outage.
 	BeforeOutage Stamp
 	// Lease fails, with ErrNotDone, if another host may have taken over since Act was called, or the value expired before the first call.
 	// An effect that must first do something slow, such as connect, calls it just before it acts.

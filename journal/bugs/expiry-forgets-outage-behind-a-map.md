@@ -36,8 +36,11 @@ An independent reviewer (a model) tried holding the action until the date comes,
 **Fix.** Two facts had shared one field: which side of the outage a time is from, and whether the value existed during it. From version 6, the end of such a wait keeps the epoch that planned it, and also records the run in which it came (`Noted.Run`).
 What the calendars show of the outage then counts toward its age, and doubt does not. If a further outage follows, the value has waited through that like any other.
 
-- A later wait keeps both facts, and its timer follows the date. So does any timer that such a value or an old one starts, unless the call has emitted something.
-- A later wait counts from the wrong date if the value can also have gone elsewhere (`Graph.MayUndo`), or if its own call has emitted. It may be the wait that shuts the valve which the value has opened. The answer to an action that was carried out on the wrong date is treated alike.
+A later wait or an answer keeps both facts. That wait counts from when the first one ended, as it does behind any late timer, so a valve that opens late is not shut at once.
+A timer that is set by a call which sees a time from before the outage counts as set then, and so follows the date.
+
+Commit `c566480f` made an exception: a later wait forgot the outage if the value could also have gone elsewhere, since that wait may shut the valve which the value has opened.
+An independent tester (a model) objected that one bare `output` then let an old unlock through. A program already says which action must happen however late, by giving it no `expiry`, and the same valve's action expires on boards that know their date. So the exception is gone, with its search of the graph.
 
 Three more faults of the kind showed on the way.
 
@@ -49,9 +52,9 @@ Three more faults of the kind showed on the way.
 
 A second time beside the birth was weighed, with the age going by the earlier of the two. It takes 16 bytes of each origin where this takes 8, and every reader of a birth would have to know of it.
 
-**What no design can mend.** Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come. So an action that is carried out in that time cannot count the outage.
-Nor does a program say whether a later action undoes an earlier one: "water for an hour" and "log it, and unlock after an hour" have the same shape. [The promises](../../docs/promises.md#what-a-body-cannot-know) state both.
+**What no design can mend.** Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come. So an action that is carried out in that time cannot count the outage. [The promises](../../docs/promises.md#what-a-body-cannot-know) state that.
 
 **Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueAgesThroughAnOutageBehindAnyWait` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
-`TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService` and `TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet` guard the two sides of that limit.
+`TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService` guards that limit.
+`TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet` demanded the exception. `TestAValveThatAWaitOpenedOnTheWrongDateStaysOpenForItsWholeWait` and `TestOnlyAnActionWithAnExpiryIsDroppedBehindAWaitThatEndedOnTheWrongDate` replace it.
 `TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet`, `TestWhatATimerGivesOnTheWrongDateAgesThroughTheOutage` and `TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet` failed before the last fix.

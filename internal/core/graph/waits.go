@@ -34,26 +34,3 @@ func (g *Graph) NextWaits(isWait func(c int) bool) []int {
 	}
 	return next
 }
-
-// MayUndo reports whether what an earlier timer sends to a component can also be seen or acted on by a way
-// that avoids it. A wait there may then be the one that shuts the valve which that timer has opened.
-func (g *Graph) MayUndo(c int) bool {
-	leads := make([]bool, len(g.Nodes))
-	leads[c] = true
-	for at := c; at >= 0; at-- {
-		for from := range g.Before(at) {
-			leads[from] = leads[from] || leads[at]
-		}
-	}
-	timed := make([]bool, len(g.Nodes)) // It has timers, or is behind one that has.
-	for at := range c {
-		timed[at] = leads[at] && g.Components[at].Edge == shape.Inner && !g.Components[at].Plain && len(g.Components[at].From) > 0
-		for from := range g.Before(at) {
-			timed[at] = timed[at] || leads[at] && timed[from]
-		}
-		if timed[at] && g.Nodes[at].Outbox != None {
-			return true
-		}
-	}
-	return slices.ContainsFunc(g.Edges, func(e Edge) bool { return timed[g.Owner(e.Stream)] && !leads[e.Reader] })
-}

@@ -42,8 +42,8 @@ func (b Birth) Held(clock *view.Clock, wait time.Duration, end int64) Lateness {
 	switch {
 	case clock.HasOutageSince(b.Epoch):
 		late.Before = view.Noted{At: b.At + min(int64(wait), age), Epoch: b.Epoch}
-		if clock.CameInThisRun(b.Noted) {
-			late.Before.Run = b.Run
+		if clock.CameInThisRun(b.Noted) { // This wait counts from when that one ended, so that a valve which opens late is not shut at once.
+			late.Before.Run, late.By = b.Run, max(late.By, noticeable)
 		}
 	case late.By < noticeable:
 		return Lateness{}
@@ -51,26 +51,14 @@ func (b Birth) Held(clock *view.Clock, wait time.Duration, end int64) Lateness {
 	return late
 }
 
-// Settled is for a wait that may be there to undo what its value has caused. If the value has ended a wait from before
-// an outage, it has passed for as old as the clock now makes it, and so must what follows, whatever date comes later.
-func (b Birth) Settled(clock *view.Clock, epoch uint64) Birth {
-	if clock.CameInThisRun(b.Noted) {
-		b.Noted = view.Noted{At: clock.Corrected(b.At, b.Epoch), Epoch: epoch}
-	}
-	return b
-}
-
-// Starts gives the lateness of a timer that holds no value back, and is born when it is due. If the call
-// that sets it sees its value's own time before an outage, it is as if it had been set then.
-func (b Birth) Starts(clock *view.Clock, now, due int64) Lateness {
-	if !clock.HasOutageSince(b.Epoch) || due <= now {
+// LatenessFrom is for a timer that holds no value back, and is born when it is due. If the call
+// that sets it sees a time before an outage, it is as if it had been set then.
+func LatenessFrom(clock *view.Clock, now, due int64) Lateness {
+	epoch, past := clock.EpochAt(now)
+	if !past || due <= now {
 		return Lateness{}
 	}
-	born := clock.Corrected(b.At, b.Epoch)
-	if now-born-b.Outside >= noticeable {
-		return Lateness{}
-	}
-	return Lateness{}.Spanning(clock, view.Noted{At: due - (born - b.At), Epoch: b.Epoch})
+	return Lateness{}.Spanning(clock, view.Noted{At: due - clock.Corrected(0, epoch), Epoch: epoch})
 }
 
 // Spanning is for a wait that is about to end or move. If its end was noted before an outage, so was its value's birth.

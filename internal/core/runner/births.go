@@ -34,34 +34,19 @@ func (s *scope) Lateness(wait time.Duration, end time.Time) record.Lateness {
 		return record.Lateness{}
 	}
 	r := s.unit.runner
-	late := s.heldBirth().Held(&r.Clock, wait, unixNano(end))
+	late := s.origin.Birth.Held(&r.Clock, wait, unixNano(end))
 	if r.Version < record.BirthsSince {
 		late.Outside = 0
 	}
 	return late
 }
 
-// heldBirth is the birth that a wait of this call goes by.
-func (s *scope) heldBirth() record.Birth {
-	if r := s.unit.runner; s.origin.Birth.Run != 0 && (s.hasEmitted || s.unit.mayUndo()) {
-		return s.origin.Birth.Settled(&r.Clock, r.Plan.Epoch)
-	}
-	return s.origin.Birth
-}
-
-// mayUndo is Graph.MayUndo, which few units ever need.
-func (u *unit) mayUndo() bool {
-	u.undoing.Do(func() { u.undoes = u.runner.graph.MayUndo(u.index) })
-	return u.undoes
-}
-
-// starts is the lateness of a timer as it is set. After an emission, the timer may be there to undo that.
+// starts is the lateness of a timer as it is set.
 func (s *scope) starts(due int64) record.Lateness {
-	r := s.unit.runner
-	if !r.Clock.HasOutageSince(s.origin.Birth.Epoch) || s.unit.live || s.hasEmitted || r.Version < record.BirthsSince {
+	if s.unit.live {
 		return record.Lateness{}
 	}
-	return s.heldBirth().Starts(&r.Clock, s.now, due)
+	return record.LatenessFrom(&s.unit.runner.Clock, s.now, due)
 }
 
 // Spanning is that of Lateness, for a wait in a queue.
@@ -97,7 +82,10 @@ func (s *scope) released(late record.Lateness, end int64) record.Birth {
 // answering is the birth of an answer that has entered with this call.
 func (s *scope) answering(question component.Stamp) record.Birth {
 	clock := &s.unit.runner.Clock
-	birth := record.Birth{Noted: view.Noted{At: question.Nanos, Epoch: uint64(question.Epoch)}}
+	birth := record.Birth{Noted: view.Noted{At: question.Nanos, Epoch: uint64(max(question.Epoch, -question.Epoch))}}
+	if question.Epoch < 0 && !clock.HasOutageSince(s.origin.Birth.Epoch) { // See Action.BeforeOutage.
+		birth.Run = clock.Since
+	}
 	birth.Outside = s.origin.Birth.Entered(clock) - birth.Entered(clock)
 	if birth.Outside < 0 { // The two clocks differ by more than the action took.
 		return s.origin.Birth

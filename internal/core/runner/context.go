@@ -29,7 +29,7 @@ func (c *call) Hand(v component.Value) {
 
 func (c *call) push(w *window, v component.Value, size int) {
 	w.made, w.fresh = append(w.made, item{value: v, size: size}), w.fresh+1
-	c.emitted, c.hasEmitted = append(c.emitted, emission{w, w.last()}), true
+	c.emitted = append(c.emitted, emission{w, w.last()})
 }
 
 func (c *call) Load(key string) (component.Value, bool) {

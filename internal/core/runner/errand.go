@@ -340,7 +340,6 @@ func (e *errand) Hand(v component.Value)           { e.push(e.outbox(), v) }
 
 func (e *errand) push(w *window, v component.Value) {
 	e.do(act{verb: emits, window: w, value: v, number: int64(e.measureEmitted(w, v))})
-	e.hasEmitted = true
 }
 
 func (e *errand) Load(key string) (v component.Value, found bool) {

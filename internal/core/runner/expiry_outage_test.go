@@ -2,7 +2,6 @@ package runner
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func ageThroughHiddenOutage(t *testing.T, rest string, meanwhile ...func(*owner)
 	o.retime(view.Retiming{Fresh: true, Gap: 1})
 	o.without("far")
 	o.tellLater("front", "1")
-	o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Margin: int64(time.Second)})
+	o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Margin: int64(time.Second), Last: o.now})
 	o.without("far")
 	o.tellLater("back", "2")
 	o.without()
@@ -115,27 +114,33 @@ func TestAWaitThatBeginsAfterAnOutageDoesNotAgeThroughIt(t *testing.T) {
 	}
 }
 
+// answerIt does what the host of the effect "it" would.
+func answerIt(t *testing.T, o *owner) {
+	v, chunk := o.saved.View, o.saved.Read(o.saved.Graph.Outbox("it"), 1, 1<<20, nil)[0]
+	c, _ := o.saved.Graph.Index("it")
+	it, action := &o.config.Instances[c], component.Action{Epoch: v.Plan.Epoch, Lease: func() error { return nil }}
+	for _, origin := range chunk.Runs() {
+		handed, _ := v.Clock.Earliest(origin.Birth.Noted)
+		born := origin.Birth
+		action.Handed, action.BeforeOutage = time.Unix(0, handed), component.Stamp{Nanos: born.At, Epoch: int64(born.Epoch)}
+		if born.Run != 0 {
+			action.BeforeOutage.Epoch *= -1
+		}
+	}
+	var err error
+	action.Value, err = it.Outbox.Decode(new(wire.NewReader(chunk.Values)).Bytes())
+	o.must(err)
+	answers, err := it.Effect.Act(t.Context(), rig.New(t, `exec "it" { ; from = in ; command = ["true"] ; }`), action)
+	o.must(err)
+	o.command(record.Command{Claim: &record.Claim{Component: "it", Tenure: v.Tenures["it"].ID, Seq: 1}})
+	o.command(record.Command{Ack: &record.Ack{Component: "it", Reader: v.Tenures["it"].ID, Seq: 1, Results: [][]byte{it.Inbox.Append(nil, answers[0])}}})
+	o.live(o.now + int64(time.Second))
+}
+
 func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 	t.Parallel()
 	const source = `exec "it" {; from = far; command = ["echo", "1"]; payload = int; emit = value;}; exec "act" {; command = ["true"]; from = it;}`
-	got := ageThroughHiddenOutage(t, source, func(o *owner) { // as the effect's host does
-		v, chunk := o.saved.View, o.saved.Read(o.saved.Graph.Outbox("it"), 1, 1<<20, nil)[0]
-		c, _ := o.saved.Graph.Index("it")
-		it, action := &o.config.Instances[c], component.Action{Epoch: v.Plan.Epoch, Lease: func() error { return nil }}
-		for _, origin := range chunk.Runs() {
-			handed, _ := v.Clock.Earliest(origin.Birth.Noted)
-			born := origin.Birth
-			action.Handed, action.BeforeOutage = time.Unix(0, handed), component.Stamp{Nanos: born.At, Epoch: int64(born.Epoch)}
-		}
-		var err error
-		action.Value, err = it.Outbox.Decode(new(wire.NewReader(chunk.Values)).Bytes())
-		o.must(err)
-		answers, err := it.Effect.Act(t.Context(), rig.New(t, `exec "it" { ; from = in ; command = ["true"] ; }`), action)
-		o.must(err)
-		o.command(record.Command{Claim: &record.Claim{Component: "it", Tenure: v.Tenures["it"].ID, Seq: 1}})
-		o.command(record.Command{Ack: &record.Ack{Component: "it", Reader: v.Tenures["it"].ID, Seq: 1, Results: [][]byte{it.Inbox.Append(nil, answers[0])}}})
-		o.live(o.now + int64(time.Second))
-	})
+	got := ageThroughHiddenOutage(t, source, func(o *owner) { answerIt(t, o) })
 	if !slices.Equal(got, []int{3}) {
 		t.Errorf("the actions are %v hours old", got)
 	}
@@ -148,14 +153,17 @@ func TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet(t *t
 	}
 }
 
-func TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet(t *testing.T) {
+// TestOnlyAnActionWithAnExpiryIsDroppedBehindAWaitThatEndedOnTheWrongDate, in package edge, shows what becomes of that action.
+func TestAValveThatAWaitOpenedOnTheWrongDateStaysOpenForItsWholeWait(t *testing.T) {
 	t.Parallel()
-	const source = `delay "opens" {; from = front; for = "8s";}; output "valve" { from = opens };
-		delay "shuts" {; from = opens; for = "1h";}; exec "act" {; command = ["true"]; from = shuts;}`
-	got := ageThroughHiddenOutage(t, source, func(o *owner) { o.shows("valve", "1") })
-	if !slices.Equal(got, []int{0}) {
-		t.Errorf("the actions that shut it are %v hours old", got)
-	}
+	o := boards(t, `delay "opens" {; from = in; for = "8s";}; output "valve" { from = opens }; delay "it" {; from = opens; for = "1h";}`, 0, "1")
+	o.live(o.now + int64(10*time.Second))
+	o.shows("valve", "1")
+	o.setDate(3 * time.Hour)
+	o.live(o.now + int64(59*time.Minute))
+	o.ages()
+	o.live(o.now + int64(time.Minute))
+	o.ages(3)
 }
 
 func TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService(t *testing.T) {
@@ -212,27 +220,25 @@ func TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage(t *testing.T) {
 func TestWhatATimerGivesOnTheWrongDateAgesThroughTheOutage(t *testing.T) {
 	t.Parallel()
 	const first = `delay "first" {; from = front; for = "8s";};`
-	script := func(from string) string {
-		return `script "it" {; from = ` + from + `; start = { until = now, rang = false }; next = { until = now + "3s", rang = false };
+	const script = `script "it" {; from = far; start = { until = now, rang = false }; next = { until = now + "3s", rang = false };
 			deadline = state.rang ? null : state.until; timeout = { until = now, rang = true }; send = state.rang ? [1] : [];}`
-	}
 	for name, it := range map[string]string{
 		"debounce":                 `debounce "it" {; from = front; for = "8s";}`,
 		"held":                     `held "it" {; from = front; when = value > 0; for = "8s";}`,
 		"window":                   `window "it" {; from = front; for = "8s";}`,
 		"steps":                    `sequence "it" {; from = front; steps = [{ wait = "8s" }, { wait = "90m", emit = value }];}`,
 		"two waits":                first + `delay "it" {; from = first; for = "90m";}`,
+		"beside an output":         first + `output "seen" { from = first }; delay "it" {; from = first; for = "90m";}`,
+		"a step that emits":        `sequence "run" {; from = front; steps = [{ wait = "8s", emit = 1 }, { wait = "90m", emit = 0 }];}; filter "it" {; from = run; when = value == 0;}`,
 		"two waits and a map":      first + `map "m" {; from = first; to = value;}; debounce "it" {; from = m; for = "90m";}`,
 		"watchdog":                 `watchdog "it" {; from = front; key = "k"; for = "8s";}`,
-		"watchdog behind a wait":   first + `watchdog "it" {; from = first; key = "k"; for = "90m";}`,
 		"watchdog of an old value": `watchdog "it" {; from = far; key = "k"; for = "90m";}`,
-		"script behind a wait":     first + script("first"),
-		"script of an old value":   script("far"),
+		"script of an old value":   script,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			want := []int{3}
-			if strings.Contains(it, "90m") {
+			if name == "watchdog of an old value" {
 				want = []int{1}
 			}
 			if got := ageThroughHiddenOutage(t, it+actOnIt); !slices.Equal(got, want) {
@@ -242,19 +248,14 @@ func TestWhatATimerGivesOnTheWrongDateAgesThroughTheOutage(t *testing.T) {
 	}
 }
 
-func TestAWaitThatMayShutAValveCountsFromTheWrongDate(t *testing.T) {
+func TestAnAnswerAgesAsItsQuestionDoesBehindAWaitThatEndedOnTheWrongDate(t *testing.T) {
 	t.Parallel()
-	const opens = `delay "opens" {; from = front; for = "8s";};`
-	for name, source := range map[string]string{
-		"watchdog": opens + `output "valve" { from = opens }; watchdog "it" {; from = opens; key = "k"; for = "1h";}`,
-		"sequence": `sequence "run" {; from = front; steps = [{ wait = "8s", emit = 1 }, { wait = "1h", emit = 0 }];}; filter "it" {; from = run; when = value == 0;}`,
-		"script": opens + `script "run" {; from = opens; start = { until = null }; next = { until = now + "1h" };
-			deadline = state.until; timeout = { until = null }; send = [value != null];}; filter "it" {; from = run; when = !value;}`,
-	} {
-		if got := ageThroughHiddenOutage(t, source+actOnIt); !slices.Equal(got, []int{0}) {
-			t.Errorf("behind a %s, the actions that shut it are %v hours old", name, got)
-		}
-	}
+	o := boards(t, `delay "first" {; from = in; for = "8s";}; exec "it" {; from = first; command = ["echo", "1"]; payload = int; emit = value;}`, 0, "1")
+	o.live(o.now + int64(10*time.Second))
+	answerIt(t, o)
+	o.ages(0)
+	o.setDate(3 * time.Hour)
+	o.ages(3)
 }
 
 // boards sends each value to "in" a pause after the last, and starts again two seconds later by their calendars.

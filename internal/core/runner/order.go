@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/briefing"
@@ -41,9 +40,6 @@ type standing struct {
 	live bool
 	// closesLoop is set for the delay of a loop.
 	closesLoop bool
-	// undoes is known after undoing, which a call that is made apart may be the first to need.
-	undoes  bool
-	undoing sync.Once
 	// keepsClock is set if the clock is saved. Any other unit has the times of one stream, which never go back.
 	keepsClock bool
 	// meets is set where paths from one source meet again. fine is set on the way there, or to where a timer's values are compared.

@@ -28,8 +28,6 @@ type scope struct {
 	origin  record.Origin
 	now     int64
 	ringing bool
-	// hasEmitted is set once the call has.
-	hasEmitted bool
 	// bytes is about how much the call has made. Of that, large is in values that travel as blobs.
 	bytes, large int
 	scratch      []byte
@@ -39,7 +37,7 @@ type scope struct {
 // begin readies the scope for a call, at the present time.
 func (s *scope) begin(origin *record.Origin, present int64) {
 	s.origin, s.now, s.ringing = *origin, s.unit.timeAt(origin.Now, present), false
-	s.bytes, s.large, s.evaluator.Spent, s.hasEmitted = 0, 0, 0, false
+	s.bytes, s.large, s.evaluator.Spent = 0, 0, 0
 }
 
 // ring makes the call one for a timer, which is never early.

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // See journal/bugs/two-cold-starts-age-timers.md and small-step-early-timer.md.
@@ -56,5 +59,31 @@ func TestAnActionFromBeforeAnOutageNamesItsFirstEpoch(t *testing.T) {
 	w.place()
 	if w.run(10 * time.Second); l.beforeOutage.Epoch != 1 {
 		t.Errorf("it has %+v, and is from epoch 1", l.beforeOutage)
+	}
+}
+
+func TestOnlyAnActionWithAnExpiryIsDroppedBehindAWaitThatEndedOnTheWrongDate(t *testing.T) {
+	for _, c := range []struct {
+		expiry, outage time.Duration
+		expires        bool
+	}{{0, 3 * time.Hour, false}, {time.Hour, 3 * time.Hour, true}, {time.Hour, 0, false}} {
+		w, l := newLamp(t, false)
+		l.expiry = c.expiry
+		w.view.Clock = w.view.Clock.After(&view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1, Unsynced: true}})
+		if c.outage > 0 {
+			w.view.Clock = w.view.Clock.After(&view.Plan{Epoch: 3, Retiming: &view.Retiming{By: int64(c.outage), Synced: true}})
+		}
+		w.place()
+		w.run(time.Second)
+		shut := record.SavedOrigin{Origin: record.Origin{Birth: record.Birth{Noted: view.Noted{At: int64(w.now), Epoch: 1, Run: 2}}}, HasBirth: true}
+		w.deliver(record.Chunk{First: 1, Count: 1, Values: wire.AppendBytes(nil, value.IntType.Append(nil, value.Int(1))), Origins: shut.AppendRun(nil, 1)})
+		w.run(time.Second)
+		if c.expires {
+			if len(l.acted) > 0 || !strings.HasPrefix(w.acks[0].Failures[0].Cause, "expired: it waited 3h") {
+				t.Errorf("%+v: it acted on %v, and reports %+v", c, l.acted, w.acks)
+			}
+		} else if len(l.acted) != 1 || l.beforeOutage.Epoch != -1 {
+			t.Errorf("%+v: it acted on %v, as from %+v", c, l.acted, l.beforeOutage)
+		}
 	}
 }

@@ -185,8 +185,11 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: time.Unix(0, handed), Now: r.now(), Lease: r.leaseFor(t),
 	}
-	if r.bodyClock.HasOutageSince(t.born.Epoch) && !r.bodyClock.CameInThisRun(t.born) { // Otherwise the answer is Settled.
+	if r.bodyClock.HasOutageSince(t.born.Epoch) {
 		action.BeforeOutage = component.Stamp{Nanos: t.born.At, Epoch: int64(t.born.Epoch)}
+		if r.bodyClock.CameInThisRun(t.born) {
+			action.BeforeOutage.Epoch *= -1
+		}
 	}
 	if err := r.expired(t); err != nil {
 		return over(r.givenUp(t, err))

@@ -288,7 +288,7 @@ func (j *Judge) begin(told runner.Testimony) {
 // make has the machine make a call, and passes on what that emits.
 func (j *Judge) make(made *call, what trial.Call) {
 	c, p := made.component, j.parts[made.component]
-	what.Component, what.Birth, what.MayUndo = c, made.Birth, j.graph.MayUndo
+	what.Component, what.Birth = c, made.Birth
 	j.traceCall(made, what)
 	if n := len(p.calls); n == 0 || new(p.calls[n-1].at(j.clock)).Compare(&made.Origin) != 0 {
 		p.branches = 0

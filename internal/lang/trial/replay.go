@@ -137,8 +137,6 @@ type Call struct {
 	Birth            record.Birth
 	// Margin is what its host adds to a time of an earlier epoch, before it takes that to have come.
 	Margin time.Duration
-	// MayUndo is the Graph's.
-	MayUndo func(c int) bool
 }
 
 // Emission is a value on a Port, or in the outbox if that is negative.
@@ -150,7 +148,7 @@ type Emission struct {
 
 // Make makes a call, and returns what it emits. A Replay cannot go on after one that fails.
 func (r *Replay) Make(made Call) ([]Emission, error) {
-	c := &replayed{replay: r, margin: made.Margin, mayUndo: made.MayUndo, call: &call{
+	c := &replayed{replay: r, margin: made.Margin, call: &call{
 		machine: r.machine, component: made.Component, ringing: made.Timer != nil,
 		now: time.Unix(0, made.Now), origin: record.Origin{Birth: made.Birth}, birth: made.Birth,
 	}}
@@ -187,7 +185,6 @@ type replayed struct {
 	emissions []Emission
 	report    string
 	margin    time.Duration
-	mayUndo   func(c int) bool
 }
 
 func (c *replayed) Emit(port int, v component.Value) {
@@ -222,14 +219,7 @@ func (c *replayed) Lateness(wait time.Duration, end time.Time) record.Lateness {
 	if c.closesLoop(c.component) {
 		return record.Lateness{}
 	}
-	return c.heldBirth().Held(c.replay.clock, wait, nanos(end))
-}
-
-func (c *replayed) heldBirth() record.Birth {
-	if c.origin.Birth.Run != 0 && (len(c.emissions) > 0 || c.mayUndo(c.component)) {
-		return c.origin.Birth.Settled(c.replay.clock, c.replay.epoch)
-	}
-	return c.origin.Birth
+	return c.origin.Birth.Held(c.replay.clock, wait, nanos(end))
 }
 
 func (c *replayed) Spanning(late record.Lateness, end component.Stamp) record.Lateness {
@@ -259,8 +249,8 @@ func (c *replayed) SetTimer(name string, at time.Time) {
 		return
 	}
 	var late record.Lateness
-	if !c.replay.IsLive(c.component) && len(c.emissions) == 0 {
-		late = c.heldBirth().Starts(c.replay.clock, nanos(c.now), nanos(at))
+	if !c.replay.IsLive(c.component) {
+		late = record.LatenessFrom(c.replay.clock, nanos(c.now), nanos(at))
 	}
 	c.timers[named], c.replay.noted[named] = timer{due: at, late: late}, c.note(at)
 }
