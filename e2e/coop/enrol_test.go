@@ -305,3 +305,22 @@ func TestTheOperatorSeesWhomToVisitAndHelpsThoseWhoAsk(t *testing.T) {
 	oakPi.Reboot()
 	o.awaitVisits()
 }
+
+func TestAnOutageThatIsKnownToHaveLostNothingHoldsUpNoRollout(t *testing.T) {
+	o := newOffice(t)
+	server, door := Mains(t, "server").Found(everything), VacantAddr(t)
+	pi := Mains(t, "pi").Join(server, everything, "--mqtt", door)
+	o.enrol("oak", server)
+	server.Do("coop", "admit", o.operator)
+	server.Do("set", "mqtt-anonymous", "true")
+	server.Await("a margin", Whole)
+	lamp := ConnectWire(t, door, Lasting("lamp"))
+	lamp.Subscribe("lamp", 0)
+
+	pi.Kill()
+	pi.Reboot()
+	Expect(t, 0, `lost with the connections of client \"lamp\"`, "", "recv", "errors", "--count", "1", "--json", "--dir", server.Dir)
+	server.Await("a margin", Whole)
+	Succeed(t, o.with("coop", "deploy", Sums, "--all", "--soak", "1s")...)
+	Expect(t, 0, `lost with the connections of client "lamp"`, "", o.with("losses", "--home", "oak")...)
+}

@@ -100,6 +100,7 @@ type Broker struct {
 	// ready holds the sessions that have something to do, and changed those that the step must store.
 	ready, changed  []*session
 	reports, missed []string
+	unsure          []int
 	// timersDue is when the first session's timer is, and stepDue when what has changed must go to the log.
 	timersDue, stepDue time.Duration
 	// pulseDue is when keepPulse next has work, and missedPulse when an earlier broker's was due.
@@ -259,8 +260,8 @@ func (b *Broker) cut() *Proposal {
 	stored, moved := b.store.bytes, b.movedNow
 	b.cutBytes = stored
 	writes, keys := b.store.cut()
-	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports, Missed: b.missed}
-	b.changed, b.reports, b.missed, b.stepDue, b.unhurried, b.movedNow = nil, nil, nil, timing.Never, 0, 0
+	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports, Missed: b.missed, Unsure: b.unsure}
+	b.changed, b.reports, b.missed, b.unsure, b.stepDue, b.unhurried, b.movedNow = nil, nil, nil, nil, timing.Never, 0, 0
 	defer wire.GiveBack(writes)
 	defer wire.GiveBack(b.fed)
 	b.cutPorts(&step)

@@ -116,7 +116,7 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 	}
 	stranded := !farewell.Orderly && (lost || farewell.Unanswered || b.isCutOff(s))
 	if farewell.Stalled || !farewell.Orderly && !stranded && s.unsure > 0 {
-		b.reports = append(b.reports, s.describe()+": may have missed its last messages at QoS 0, since its connection broke while they were on their way")
+		b.reportPossible(s.describe() + ": may have missed its last messages at QoS 0, since its connection broke while they were on their way")
 	}
 	if farewell.Attended && !stranded && b.metOnlyAnElection(s) { // No failover can have made its client leave.
 		s.firstTwin, s.lastTwin = 0, 0

@@ -85,7 +85,7 @@ func (b *Broker) giveUp(s *session) {
 // reportUnsure tells the owner of the QoS 0 messages that may have been lost with a connection. Sending them again could double them.
 func (b *Broker) reportUnsure(s *session) {
 	if s.unsure > 0 {
-		b.reports = append(b.reports, fmt.Sprintf("%s: may have missed %s at QoS 0, sent just before its connection was lost with its host", s.describe(), messages(s.unsure)))
+		b.reportPossible(fmt.Sprintf("%s: may have missed %s at QoS 0, sent just before its connection was lost with its host", s.describe(), messages(s.unsure)))
 	}
 }
 

@@ -24,6 +24,17 @@ func (b *Broker) mayHaveMissed(cause string) {
 	}
 }
 
+// unsureVersion is the first in which a report can raise no trouble.
+const unsureVersion = 6
+
+// reportPossible tells the owner of a loss that nobody can show, or rule out.
+func (b *Broker) reportPossible(report string) {
+	if b.facts.View.Version >= unsureVersion {
+		b.unsure = append(b.unsure, len(b.reports))
+	}
+	b.reports = append(b.reports, report)
+}
+
 func nameSome(clients []string) string {
 	const named = 5
 	if others := len(clients) - named; others > 0 {
@@ -41,7 +52,7 @@ func (b *Broker) reportLost(l *listener) {
 	for _, conn := range slices.Sorted(maps.Keys(l.sessions)) {
 		clients = append(clients, l.sessions[conn].describe())
 	}
-	b.reports = append(b.reports, "a host was lost with the connections of "+nameSome(clients)+"; messages at QoS 0 that it still held from or for them are lost")
+	b.reportPossible("a host was lost with the connections of " + nameSome(clients) + "; messages at QoS 0 that it still held from or for them are lost")
 }
 
 // noteMovedAway follows the end of a connection by a move of the Body's address.
@@ -59,7 +70,7 @@ func (b *Broker) reportMoves() {
 			continue
 		}
 		if !l.left {
-			b.reports = append(b.reports, "a host was out of reach, and lost the Body's address with the connections of "+nameSome(l.bereft)+"; messages at QoS 0 that they sent meanwhile are lost")
+			b.reportPossible("a host was out of reach, and lost the Body's address with the connections of " + nameSome(l.bereft) + "; messages at QoS 0 that they sent meanwhile are lost")
 			b.hurry()
 		}
 		l.bereft = nil

@@ -16,7 +16,7 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	if !ok || !b.fitsProgram(&step) {
 		return record.ErrMalformed
 	}
-	if rejection := b.checkVersion(record.BrokerStep{Feeds: step.Feeds, Missed: step.Missed}); rejection != nil {
+	if rejection := b.checkVersion(record.BrokerStep{Feeds: step.Feeds, Missed: step.Missed, Unsure: step.Unsure}); rejection != nil {
 		return rejection
 	}
 	b.shelf.WriteBroker(step)
@@ -30,8 +30,12 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 		flow.Acked = max(flow.Acked, take.Through)
 		flow.Claimed = flow.Acked
 	}
-	for _, report := range step.Reports {
-		b.noteRefusal(&record.Failure{Component: record.BrokerName, Cause: report})
+	for i, report := range step.Reports {
+		if failure := (&record.Failure{Component: record.BrokerName, Cause: report}); slices.Contains(step.Unsure, i) {
+			b.noteUnsure(failure)
+		} else {
+			b.noteRefusal(failure)
+		}
 		b.troubleEdits++
 	}
 	for _, cause := range step.Missed {

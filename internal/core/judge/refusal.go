@@ -27,6 +27,15 @@ func (b *Metadata) noteRefusal(refusal *record.Failure) {
 	b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: refusal.Component, Count: 1, Cause: record.Clip(refusal.Cause), Since: b.Time})
 }
 
+// noteUnsure reports what may have been lost. That raises no trouble, so nobody dismisses it, and what bounds it is the error stream's reader.
+func (b *Metadata) noteUnsure(report *record.Failure) {
+	if b.Flows[graph.ErrorStream].Head-b.Gone(graph.ErrorStream) < KeptRefusals {
+		b.AppendValues(graph.ErrorStream, wire.AppendBytes(nil, wire.MustJSON(report)))
+		b.hearFailure(report.Component, report.Cause)
+	}
+	b.noteMissed(report.Component, record.Clip(report.Cause))
+}
+
 // noteUnconfirmed lists a possible loss, which takes up any earlier one of the input that has not been dismissed.
 func (b *Metadata) noteUnconfirmed(u *record.Unconfirmed) *record.Rejection {
 	if u.Count == 0 || u.Last == "" {

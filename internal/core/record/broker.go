@@ -38,6 +38,8 @@ type BrokerStep struct {
 	Takes   []BrokerTake
 	// Missed has the causes of possible losses. Each is a constant sentence.
 	Missed []string `since:"5"`
+	// Unsure has, in order, the positions of the Reports that know of no loss, and only cannot rule one out.
+	Unsure []int `since:"6"`
 }
 
 // BrokerFeed adds values to the inbox of a component that uses the broker.
@@ -82,8 +84,11 @@ func (s *BrokerStep) Record() []byte {
 		size += len(feed.Values) + 18
 	}
 	rec := wire.AppendInt(append(make([]byte, 0, size), KindBrokerStep), s.Stored)
-	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)))
-	for _, report := range s.Reports {
+	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)+len(s.Unsure)))
+	for i, report := range s.Reports {
+		if slices.Contains(s.Unsure, i) {
+			rec = wire.AppendBytes(rec, "") // which is no report
+		}
 		rec = wire.AppendBytes(rec, report)
 	}
 	rec = wire.AppendUints(rec, uint64(len(s.Feeds)))
@@ -115,7 +120,11 @@ func (s *BrokerStep) Record() []byte {
 func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 	s.Stored, s.Writes = r.Int(), r.Bytes()
 	for range r.Count() {
-		s.Reports = append(s.Reports, string(r.Bytes()))
+		if report := r.Bytes(); len(report) > 0 {
+			s.Reports = append(s.Reports, string(report))
+		} else {
+			s.Unsure = append(s.Unsure, len(s.Reports))
+		}
 	}
 	for range r.Count() {
 		s.Feeds = append(s.Feeds, BrokerFeed{Inbox: r.Small(), Count: r.Small(), Values: r.Bytes()})

@@ -122,3 +122,6 @@ func (l *lamp) Take(o brokerlink.Order) {
 		l.highest[topic] = n
 	}
 }
+
+// Visitor returns the client that keeps hanging up on its messages. A driver need not start it until the Home is Quiet.
+func (h *Home) Visitor() Client { return h.visitor }
