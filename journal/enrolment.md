@@ -38,3 +38,17 @@ None of these was built.
 The holder knows which members are up, and which sleep, so `coop list` shows every enrolled home without any key. It tries the key on each, which saves the hand-over after `coop admit`.
 A home needs a visit if nobody answers, or its trouble comes with a member that is down and no sleeper, or with a bad or copied disk. A failed value, a doubt, or a wait that `vouch` ends can be dealt with by `--home`.
 The name from the code comes before the Body's own label, or one household could take another's commands.
+
+## A trouble that lost nothing
+
+The tester's homes stayed in trouble after a 10 s outage, and a rollout skipped them. The cause was one sort of report: the broker says that a lost host *may* have held messages at QoS 0, and each report counted as a failure until `dismiss`. A source's possible losses had never been a trouble.
+The broker now marks such a report, and the judge lists it as a possible loss. It still enters `errors`, where programs look for it. Nobody dismisses it any more, so it is bounded by the unread values there, and not by a count since the last dismissal.
+To clear every report after some quiet time was the other option. It would hide messages that are known to be lost.
+
+## Evidence
+
+`BODYLINE_FULL=1 go test ./e2e/coop -run EnrolledHomes -town-homes 30` puts each home behind a router, with two hosts and the broker model's devices. Five homes are down at a time, by a kill, a reboot or a power cut, and once the co-op is too. A rollout is run again whenever it stops.
+On three cores, no device saw a violation, and the rollout reached all thirty. Seven homes needed a `dismiss`, each because the model's devices do not mark their repeats at QoS 2. The list of visits then had exactly the two homes whose hosts were left dead.
+A first run never became healthy, and had no violation either. The model's visitor hangs up on its messages, which the broker rightly kept reporting, so it now comes only at the end.
+
+While homes keep failing, a rollout keeps stopping, since it cannot tell a power cut from a program that takes its hosts down.
