@@ -63,6 +63,8 @@ Each fix of the product has a test that failed before, in `runner/places_test.go
 | 3028028 | A setting can wait with an absent input's values, and then holds up no `watchdog`. |
 | 3044103 | An outage moves the time of a deploy, though no input came before it. |
 | 3085830 | A source that shares a connection with one of a `"pass"` join's goes on with it. |
+| 3104458 | A spaced value is born when its timer was due, though that shares the place of a value that has passed a join. |
+| 3124630 | The run ended while the subscriber was still being sent the last 408 of 15,420 messages. It now goes on as long as any arrive. |
 
 3063417 failed on one build only, and passed with the later fixes before we had found its cause.
 

@@ -208,7 +208,7 @@ func (j *Judge) ring(told runner.Testimony) {
 	ended, late := made.Noted(j.runners), t.Late.Spanning(j.clock, t.Noted)
 	if p.live && !j.replay.Instance(c).Paced {
 		ended, late = view.Noted{At: made.Now, Epoch: j.runners}, t.Late
-	} else if own := j.timeOfPlace(c, t, j.runners); own > made.Time { // It has the place of a value.
+	} else if own := j.timeOfPlace(c, t, j.runners); own > made.Time || p.live && place.IsPassing() { // It has the place of a value.
 		ended = view.Noted{At: own, Epoch: j.runners}
 	}
 	made.Birth = late.Birth(ended)

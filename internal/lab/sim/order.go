@@ -298,6 +298,11 @@ func (o *ordering) judge() {
 			o.must(fmt.Errorf("order: %w", err))
 		}
 	}
+	// The broker may still have a long queue for the subscriber, which must then keep moving.
+	for had := 0; o.program.Publishes && had < len(o.published) && len(o.published) < len(judge.Handed("say0"))+len(judge.Handed("say1")); {
+		had = len(o.published)
+		o.wait(time.Second)
+	}
 	if err := judge.Finish(o.delivered, o.published); err != nil {
 		o.must(fmt.Errorf("order: %w", err))
 	}
