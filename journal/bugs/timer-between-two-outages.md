@@ -16,11 +16,14 @@ A step of the time did both, with a single outage, and a step back could leave s
 
 From version 6 the plan after an outage records the last time that was noted before it (`Retiming.Last`). Two rules follow from that.
 
-1. **A new origin goes by the epoch in which its time was the present** (`Origin.Dated`), whenever its timer was set. An origin's epoch then follows from its time, so no correction can change the order of two.
+1. **A new origin goes by the epoch in which its time was the present** (`Origin.Dated`), whenever its timer was set. An origin's epoch then follows from its time, so neighbours move together.
 2. **An outage moves all earlier times alike** (`Outage.Later`). Its margin counts for the times from before earlier outages too, and no outage counts for less than a later one. So timers that have yet to fire keep their places as well.
 
 Either rule alone passes the first case. The first alone lets a second outage move a timer that has fired past one that has not, which is likely for timers that are due together. The second alone does nothing for steps.
 The test of order also showed, in seed 3009091, that a step back between two outages let older times pass newer ones. The second rule covers that.
+
+That still let a step back shorten an outage until the timers that had been due in it lay before the values from before it (seed 3042832). We had wrongly argued that the first rule covers every correction.
+Such origins now stop at the outage's start, and keep their order among themselves by their `Seq`. `TestValuesAndFiredTimersKeepTheirOrderThroughOutagesAndSteps` and a test of the runner failed before.
 
 | Other option (argued, not built) | Why not |
 |---|---|

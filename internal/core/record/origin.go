@@ -17,12 +17,12 @@ import (
 type Origin struct {
 	// Time is when that was saved, or due. Now is the time that components see, and has no part in the order.
 	Time, Now int64
-	// Carried is set once Time has been corrected for an outage.
+	// Carried is set once Time has been corrected for an outage, or squeezed into one.
 	Carried Carried
 	// Birth gives the value's age, and has no part in the order.
 	Birth Birth
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
-	// Seq is the value's number in its inbox, TimerSeq, BeginSeq or passingSeq. Tie orders timers.
+	// Seq is the value's number in its inbox, TimerSeq, BeginSeq, passingSeq or at most squeezedSeq. Tie orders timers.
 	Seq int64
 	Tie uint64
 	// Depth counts the steps since, and Path lists those that took a branch other than the first.
@@ -47,6 +47,10 @@ const (
 // passingSeq marks a value that may have overtaken others on its way to where their paths meet. It goes before all that lack the mark.
 const passingSeq = -3
 
+// A step back can leave an outage too short for the timers that were due in it. They then share its first moment, and
+// keep their order by a Seq that is squeezedSeq, less how much earlier they would be.
+const squeezedSeq = -4
+
 // Passing returns the origin with that mark. Only a program of version 5 or later may give it.
 func (o Origin) Passing() Origin {
 	o = o.Coarse()
@@ -69,7 +73,10 @@ var (
 // Compare orders two origins.
 func (o *Origin) Compare(other *Origin) int {
 	if o.IsPassing() != other.IsPassing() && min(o.Time, other.Time) > FirstOrigin.Time {
-		return cmp.Compare(o.Seq, other.Seq)
+		if o.IsPassing() {
+			return -1
+		}
+		return 1
 	}
 	if o.Time != other.Time {
 		return cmp.Compare(o.Time, other.Time)
@@ -176,20 +183,25 @@ func (o Origin) Coarse() Origin {
 // first noted it. So does the time that components see, unless that was taken from a later present. A birth needs no correction.
 func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
 	noted, ahead := o.Noted(epoch), o.Now-o.Time
-	o.Time = clock.Corrected(noted.At, noted.Epoch)
+	if o.Time = clock.Corrected(noted.At, noted.Epoch); o.Seq == TimerSeq || o.Seq <= squeezedSeq {
+		o.Seq = TimerSeq
+		if last, known := clock.LastBefore(noted.Epoch); known && o.Time <= last {
+			o.Time, o.Seq = last+1, squeezedSeq-(last-o.Time)
+		}
+	}
 	if ahead == 0 || ahead == 1 { // Refined takes one off
 		o.Now = o.Time + ahead
 	} else {
 		o.Now = clock.Corrected(o.Now, epoch)
 	}
-	if clock.HasOutageSince(noted.Epoch) {
+	if clock.HasOutageSince(noted.Epoch) || o.Seq <= squeezedSeq || o.Carried.Epoch != 0 {
 		o.Carried = Carried{noted.Epoch, o.Time - noted.At}
 	}
 	return o
 }
 
 // Dated has a new origin go by the epoch in which its time was the present, as the values around it do.
-// So no correction changes the order of two origins. See journal/bugs/timer-between-two-outages.md.
+// See journal/bugs/timer-between-two-outages.md.
 func (o Origin) Dated(clock *view.Clock) Origin {
 	if epoch, past := clock.EpochAt(o.Time); past && o.Carried.Epoch == 0 {
 		o.Carried = Carried{epoch, clock.Corrected(o.Time, epoch) - o.Time}

@@ -95,3 +95,18 @@ func TestATimerThatHasYetToFireKeepsItsPlaceThroughASecondOutage(t *testing.T) {
 	o.live(o.now + int64(time.Second))
 	o.shows("panel", "1 -1")
 }
+
+func TestATimerThatWasDueInAnOutageKeepsItsPlaceWhenThatProvesShorter(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, doorRoundADelay+`map "tenfold" {; from = it; to = value * 10;}; output "panel" { from = [it, tenfold] }`)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.live(o.now + int64(time.Hour))
+	o.without("panel")
+	o.tellLater("door", "1", "2")
+	o.restartAll(int64(time.Minute))
+	o.without("panel")
+	o.tellLater("door", "3")
+	o.retime(view.Retiming{By: -int64(10 * time.Minute), Joins: true})
+	o.without()
+	o.shows("panel", "-1 -10 -2 -20 100 1000 200 2000 -3 -30")
+}

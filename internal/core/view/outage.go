@@ -65,6 +65,16 @@ func (c *Clock) EpochAt(at int64) (epoch uint64, past bool) {
 	return epoch, past
 }
 
+// LastBefore returns the corrected Last of the outage before an epoch, if that was recorded.
+func (c *Clock) LastBefore(epoch uint64) (at int64, known bool) {
+	for _, o := range slices.Backward(c.Outages) {
+		if o.Before <= epoch {
+			return c.Corrected(o.Last, o.Before-1), o.Last != 0
+		}
+	}
+	return 0, false
+}
+
 // Offline reports whether the Body has run without its time service since an outage that its calendars
 // made out to be short, as those do that only restore the time of their shutdown.
 func (c *Clock) Offline() bool {
