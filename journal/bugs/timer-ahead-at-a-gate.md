@@ -20,17 +20,24 @@ If one is stuck, the timer waits with it, and counts as stuck for what is behind
 ## Where the exception stays
 
 Let S be the stuck value, W an earlier timer that goes after S, and N the timer that does not wait. N's component takes N before S. Rule 4 puts S before W, and W before N. That is a circle, so unless N waits, one of the three must give way.
-N cannot wait in two cases, and W cannot go first in either, since S may cancel it. For a "disarm" that was saved after S, read that in place of W.
+W cannot go first, since S may cancel it.
 
-- **A watchdog whose values nothing compares** must report while S is stuck, for however long. An output that reads both has then delivered N before anyone can know whether W fires.
-  If W's component is only stopped, N could wait for it there. But when both return, W must still follow S, which follows N. No comparison is reached, so no gate decides differently.
-  What a reader sees is the order in which the two were decided. To refuse that, `check` would have to refuse a watchdog wherever it shares a panel with another timer of its source.
-- **A pause that only the timers can end** lets all of them fire, or a full Body would stay full. Here a gate can take N before a "disarm", and the other way round it would take S after one.
-  Any component can be paused so. `check` could prevent it only by refusing every timer in front of a gate. `status` shows such a pause all the while.
+N cannot wait if it is a watchdog whose values nothing compares. It must report while S is stuck, for however long. An output that reads both has then delivered N before anyone can know whether W fires.
+If W's component is only stopped, N could wait for it there. But when both return, W must still follow S, which follows N. No comparison is reached, so no gate decides differently.
+The same goes for such timers in a full Body. What a reader sees is the order in which the two were decided. To refuse that, `check` would have to refuse a watchdog wherever it shares a panel with another timer of its source.
+
+## In a Body that stays full
+
+At first timers ignored the rivals that a lasting pause holds up, since they may be what makes room. We took that for unavoidable, and an independent tester (a model) showed that it is not: the timer can wait, and the Body stay full.
+It now does. `TestATimerInALastingPausePassesNothingThatAGateMustTakeFirst` failed before. A timer still goes ahead of what is stuck on its own way, as the manual's table says.
+
+**Still open.** If only that timer can make room, the Body stays full until its `limit` is raised. `TestATimerMakesRoomThoughAValueWaitsAtAGateBehindIt` is marked to fail.
+
+## Ties and tests
 
 Among rivals that are moving, one that is due in the very same nanosecond is not waited for once it has reached a join behind the timer, since that join in turn waits for the timer.
 It counts only behind a stopped clock or device, since in any other case the join holds it, and it is stuck.
 
-**Tests.** The two tests of a watchdog that passes nothing, in `runner/ahead_gate_test.go`, failed before. Three more pin the cases in which a timer goes ahead, and one has a rival that is moving.
+**Tests.** The two tests of a watchdog that passes nothing, in `runner/ahead_gate_test.go`, failed before. Two more pin the cases in which a timer goes ahead, and one has a rival that is moving.
 The simulator's judge now checks every value at a comparison against the timers that went ahead of it.
 No seed has tried that check, though: a runner that ignores its rivals passed the seeds 2000001 to 2002000, so those tests are the only guard.

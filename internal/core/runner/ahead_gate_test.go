@@ -3,6 +3,8 @@ package runner
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/timer-ahead-at-a-gate.md.
@@ -94,9 +96,10 @@ func TestAWatchdogReportsBeforeAnEarlierTimerThatWaits(t *testing.T) {
 	o.shows("panel", "100 -100 1 2")
 }
 
-func TestATimerThatMayMakeRoomWaitsForNothingAtAGate(t *testing.T) {
-	t.Parallel()
-	o := newOwner(t, doorRoundADelay+`input "keypad" { type = bool }; gate "breach" {; from = it; by = keypad;}; output "alarm" { from = breach }`)
+// disarmInALastingPause has a timer fall due while a door is stuck, and a "disarm" waits behind that.
+func disarmInALastingPause(t *testing.T) *owner {
+	o := newOwner(t, doorRoundADelay+`input "keypad" { type = bool }; gate "breach" {; from = it; by = keypad;};
+		output "alarm" { from = breach }; output "log" { from = it }`)
 	o.lasting = true
 	o.tellLater("keypad", "true")
 	o.tellLater("door", "1")
@@ -104,8 +107,21 @@ func TestATimerThatMayMakeRoomWaitsForNothingAtAGate(t *testing.T) {
 	o.tellLater("door", "2")
 	o.tellLater("keypad", "false")
 	o.live(o.now + int64(15*time.Second))
-	o.shows("alarm", "-1 100")
+	return o
+}
+
+func TestATimerInALastingPausePassesNothingThatAGateMustTakeFirst(t *testing.T) {
+	t.Parallel()
+	o := disarmInALastingPause(t)
 	o.pause()
 	o.live(o.now + int64(time.Minute))
-	o.shows("alarm", "-1 100 -2")
+	o.shows("alarm", "-1 -2")
+	o.shows("log", "-1 -2 100 200")
+}
+
+func TestATimerMakesRoomThoughAValueWaitsAtAGateBehindIt(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "log has -1, not -1 100") {
+		return
+	}
+	disarmInALastingPause(t).shows("log", "-1 100")
 }

@@ -90,7 +90,7 @@ func (f *search) findRivals() (found bool) {
 		}
 		for origin, cause := range f.rivals(f.log, f.Waits, c) {
 			rival := stuck{origin: notBefore(origin, turn), cause: cause}
-			if known, has := f.stuckRivals[c]; cause != graph.None && f.holdsUpTimers(rival) && (!has || earliestFirst(rival, known) < 0) {
+			if known, has := f.stuckRivals[c]; cause != graph.None && (!has || earliestFirst(rival, known) < 0) {
 				f.stuckRivals[c], found = rival, true
 			}
 		}

@@ -99,7 +99,6 @@ func (j *Judge) checkRival(first, later *call) {
 	switch {
 	case timer.at(j.clock).Time <= later.Time || !j.belongedAfter(timer, later):
 	case slices.ContainsFunc(laters, func(c *call) bool { return c.component == timer.component || c != later && c.overtaken }):
-	case len(timer.stopped) > len(timer.away): // The log does not say whether a pause is lasting.
 	case j.parts[began].live && j.parts[began].timed && slices.Contains(timer.stopped, began):
 	default:
 		j.breach(first, later, "it let "+j.name(timer.component)+" go ahead, and made", "they are compared")
