@@ -7,7 +7,7 @@ import (
 )
 
 // Family allows only the tiles of the family's page: to see them, and to use their controls.
-const Family Role = "family"
+const Family Role = view.FamilyRole
 
 // PersonPrefix begins the name of a token that was made by a link for someone.
 const PersonPrefix = view.PersonPrefix
@@ -17,6 +17,8 @@ type LinkRequest struct {
 	Role Role `json:"role,omitempty"`
 	// For, unless empty, names a sign-in that lasts until it is revoked.
 	For string `json:"for,omitempty"`
+	// Offers, unless empty, makes the browser a screen. It offers display and these words while its page is visible.
+	Offers []string `json:"offers,omitempty"`
 }
 
 // PageLink signs one browser in, until it expires. URLs has it at each of the host's addresses.

@@ -26,7 +26,9 @@ type Status struct {
 	Outgoing []string       `json:"outgoing_holders,omitempty"`
 	Standbys []string       `json:"standbys"`
 	Members  []MemberStatus `json:"members"`
-	// Placement gives the host of each placed component, and Refused the reason for the others.
+	// Screens has those that are paired.
+	Screens []Screen `json:"screens,omitempty"`
+	// Placement gives the host or screen of each placed component, and Refused the reason for the others.
 	Placement map[string]string `json:"placement"`
 	Refused   map[string]string `json:"refused"`
 	// Paused gives the reason for each clock or loop that waits for the Body to have room.
@@ -64,6 +66,19 @@ type Status struct {
 	Copy *Progress `json:"copy,omitempty"`
 	// Fetching is the size of the saved large or waiting values that this host should hold, and has yet to get.
 	Fetching int64 `json:"fetching_bytes,omitempty"`
+}
+
+// ScreenPrefix stands before a screen's name where a host's could be.
+const ScreenPrefix = "screen:"
+
+// Screen is a browser that shows displays while its page is visible.
+type Screen struct {
+	Name   string   `json:"name"`
+	Offers []string `json:"offers"`
+	// Via is the member that serves it, and is empty unless it is Open.
+	Open  bool     `json:"open"`
+	Via   string   `json:"via,omitempty"`
+	Shows []string `json:"shows,omitempty"`
 }
 
 // Rollout says what a Body waits for before it goes to a new version.

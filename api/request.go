@@ -154,6 +154,8 @@ type Token struct {
 	// If either is given, the token is good for these inputs and outputs and for nothing else.
 	Inputs  []string `json:"inputs,omitzero"`
 	Outputs []string `json:"outputs,omitzero"`
+	// Offers is set for a screen, which only a PageLink makes.
+	Offers []string `json:"offers,omitempty"`
 	// Issuer is "member NAME", "token NAME" or "unknown". The token ends with it.
 	Issuer string `json:"issuer,omitempty"`
 }

@@ -85,6 +85,8 @@ today's are in [performance](../docs/performance.md).
 | [Troubles](trouble.md) | One list for every report. |
 | [The page](page.md) | Polling, and one-use links. |
 | [A page for the family](family-page.md) | Tiles, a role that follows them, and taps that move between hosts. |
+| [Each person's tiles](people.md) | One narrowed board guards every route, and the log says who sent a value. |
+| [Screens](screens.md) | A display moves between browsers by a small record, and never by a plan. |
 | [Webhooks](webhooks.md) | A token for one input. |
 | [Upgrading a folder](upgrade.md) | Nothing is converted. |
 | [A shared host](shared-host.md) | The operator decides what each Body may use. |

@@ -22,11 +22,11 @@ var screenshots = flag.String("screenshots", "", "a `folder` in which the page's
 
 // Tab is one tab of a real Chromium.
 type Tab struct {
-	T   *testing.T
+	T   testing.TB
 	Ctx context.Context
 }
 
-func NewBrowser(t *testing.T, further ...chromedp.ExecAllocatorOption) *Tab {
+func NewBrowser(t testing.TB, further ...chromedp.ExecAllocatorOption) *Tab {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
@@ -42,7 +42,7 @@ func NewBrowser(t *testing.T, further ...chromedp.ExecAllocatorOption) *Tab {
 }
 
 // NewTab fails the test if the page ever throws, or does what its policy forbids.
-func NewTab(t *testing.T, parent context.Context, options ...chromedp.ContextOption) *Tab {
+func NewTab(t testing.TB, parent context.Context, options ...chromedp.ContextOption) *Tab {
 	t.Helper()
 	ctx, stop := chromedp.NewContext(parent, options...)
 	b := &Tab{t, ctx}

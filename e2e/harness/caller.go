@@ -16,14 +16,14 @@ import (
 
 // Caller makes plain HTTP requests, as curl would.
 type Caller struct {
-	T           *testing.T
+	T           testing.TB
 	Host        bodyline.Contact
 	Token       string
 	Certificate *tls.Certificate
 }
 
 // Issue returns a caller of the host that issued its token.
-func Issue(t *testing.T, dir, role string) Caller {
+func Issue(t testing.TB, dir, role string) Caller {
 	token := Fetch[bodyline.Token](t, "token", "issue", role, "--role", role, "--dir", dir)
 	bearer, err := api.ParseBearer(token.Token)
 	Must(t, err)

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func Write(t *testing.T, name, content string) string {
+func Write(t testing.TB, name, content string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	Must(t, os.WriteFile(path, []byte(content), 0o600))

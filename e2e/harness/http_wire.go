@@ -18,7 +18,7 @@ import (
 // Wire is a connection on which a test writes a request when and how it likes.
 type Wire struct {
 	*tls.Conn
-	t     *testing.T
+	t     testing.TB
 	Token string
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // WithPass holds the pass of a link. like reaches the link's host.
-func WithPass(t *testing.T, like Caller, link string) Caller {
+func WithPass(t testing.TB, like Caller, link string) Caller {
 	t.Helper()
 	address, err := url.Parse(link)
 	Must(t, err)
@@ -20,7 +20,7 @@ func WithPass(t *testing.T, like Caller, link string) Caller {
 }
 
 // SignedIn trades that pass for its token, as the page does.
-func SignedIn(t *testing.T, like Caller, link string) Caller {
+func SignedIn(t testing.TB, like Caller, link string) Caller {
 	t.Helper()
 	like = WithPass(t, like, link)
 	like.Token = Decode[bodyline.Token](t, like.Expect("POST /v1/page/login", "", 200, "token"))[0].Token
@@ -58,12 +58,12 @@ func (b *Tab) Tap(numbers string, ago int) string {
 }
 
 // Link signs in at the operator's view.
-func Link(t *testing.T, dir string, args ...string) string {
+func Link(t testing.TB, dir string, args ...string) string {
 	t.Helper()
 	return strings.Replace(HomeLink(t, dir, args...), "/?", "/hosts?", 1)
 }
 
-func HomeLink(t *testing.T, dir string, args ...string) string {
+func HomeLink(t testing.TB, dir string, args ...string) string {
 	t.Helper()
 	return Fetch[api.PageLink](t, append([]string{"page", "--dir", dir}, args...)...).URLs[0]
 }

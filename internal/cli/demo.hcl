@@ -39,6 +39,8 @@ output "screen" {
   needs = ["display"]
 }
 
+display "latest" { from = notices }
+
 mqtt_out "announce" {
   from   = notices
   topic  = "demo/notices"

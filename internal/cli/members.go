@@ -222,6 +222,8 @@ func (a *app) tokens() *cobra.Command {
 					role := string(token.Role)
 					if names := slices.Concat(token.Inputs, token.Outputs); len(names) > 0 {
 						role += " of " + strings.Join(names, ", ")
+					} else if len(token.Offers) > 0 {
+						role += ", screen"
 					}
 					p.line("%s\t%s\tby %s", token.Name, role, token.Issuer)
 				}

@@ -15,6 +15,8 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
@@ -23,6 +25,8 @@ const linkAdvice = "The link signs in one browser, within 15 minutes. Expect a w
 
 func (a *app) webPage() *cobra.Command {
 	var role, person string
+	var screen bool
+	var offers []string
 	roles := []string{"family", "watch", "use", "owner"}
 	cmd := &cobra.Command{
 		Use: "page", Short: "Print a link that signs a browser in to the Body's page", Args: takes(0, 0),
@@ -33,7 +37,10 @@ func (a *app) webPage() *cobra.Command {
 			if role != "" && !slices.Contains(roles, role) {
 				return usagef("--role is family, watch, use or owner, not %q", role)
 			}
-			link, err := c.PageLink(ctx, api.LinkRequest{Role: api.Role(role), For: person})
+			if screen {
+				offers = append(offers, shape.Display)
+			}
+			link, err := c.PageLink(ctx, api.LinkRequest{Role: api.Role(role), For: person, Offers: offers})
 			if err != nil {
 				return err
 			}
@@ -57,6 +64,8 @@ func (a *app) webPage() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&role, "role", "", "family (only the tiles; the default with --for), watch (only look), use (also send to any input; the default) or owner (also end the wait after a power cut)")
 	cmd.Flags().StringVar(&person, "for", "", "print a QR code too, for a lasting sign-in with this `name`")
+	cmd.Flags().BoolVar(&screen, "screen", false, "let the browser show the program's displays while its page is visible")
+	cmd.Flags().StringSliceVar(&offers, "offer", nil, "make it a screen that also offers these `words`, such as kitchen")
 	_ = cmd.RegisterFlagCompletionFunc("role", completeChoices(roles...))
 	return cmd
 }
@@ -69,8 +78,12 @@ func (k *cluster) showLink(ctx context.Context, p *page, status *api.Status) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
+	var offers []string
+	if status.Version >= record.ScreensVersion {
+		offers = []string{shape.Display}
+	}
 	err := server.with(k.Body, func(c *client.Client) error {
-		link, err := c.PageLink(ctx, api.LinkRequest{})
+		link, err := c.PageLink(ctx, api.LinkRequest{Offers: offers})
 		if err == nil {
 			p.line("\nWatch it at %s\n%s\n", strings.Replace(link.URLs[0], "/?", "/hosts?", 1), linkAdvice)
 		}

@@ -70,6 +70,19 @@ func fromAnother(s *api.Status, homeKey string) bool {
 	return slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return m.Name == s.Host && m.Key != homeKey })
 }
 
+func showScreens(p *page, screens []api.Screen) {
+	if len(screens) > 0 {
+		p.line("\nSCREEN\tSTATE\tOFFERS\tSHOWS")
+	}
+	for _, s := range screens {
+		state := "closed"
+		if s.Open {
+			state = "open, through " + s.Via
+		}
+		p.line("%s\t%s\t%s\t%s", s.Name, state, list(s.Offers), list(s.Shows))
+	}
+}
+
 func showStatus(p *page, s *api.Status) {
 	p.line("Body\t%.12s, as %s knows it", s.Body, cmp.Or(s.Host, "a former member"))
 	if s.Ancestor != "" {
@@ -167,6 +180,7 @@ func showStatus(p *page, s *api.Status) {
 			p.line("Tried %s at %s", m.Name, cmp.Or(m.Problem, list(m.Addrs)+": no answer yet"))
 		}
 	}
+	showScreens(p, s.Screens)
 	showStops(p, s)
 	// The lines above have the majority and the disk.
 	rest := slices.DeleteFunc(slices.Clone(s.Troubles), func(t api.Trouble) bool { return t.Kind == api.NoMajority || t.Kind == api.BadDisk })

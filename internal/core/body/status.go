@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/rollout"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -26,6 +27,8 @@ type Status struct {
 	Reason   string
 	// Troubles lists what needs the owner's attention, apart from what the other fields say.
 	Troubles record.Troubles
+	// Screens is what the leader has last said of those.
+	Screens screen.Roster
 	// Leader is 0 if none is in reach.
 	Leader view.MemberID
 	// Up lists this member and those that it hears from.
@@ -83,7 +86,7 @@ type Status struct {
 func (m *Member) Status() Status {
 	v := m.View()
 	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage, Stationary: !m.local.Condition.Battery}
-	s.Time = m.Time()
+	s.Time, s.Screens = m.Time(), m.gateway.Roster()
 	if saved := m.local.Saved(); saved != nil {
 		s.CopyTime = time.Unix(0, saved.Time)
 	}

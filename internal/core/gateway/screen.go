@@ -115,7 +115,8 @@ func (s *Screen) hold(all []screen.Held) {
 	for _, held := range all {
 		st := &stay{Held: held, screen: s, given: held.Shown, confirmed: held.Shown}
 		if i := slices.IndexFunc(before, func(old *stay) bool { return old.Tenure == held.Tenure }); i >= 0 {
-			st, before = before[i], slices.Delete(before, i, i+1)
+			st = before[i]
+			before = slices.Delete(before, i, i+1)
 		}
 		if s.stays = append(s.stays, st); st.following == nil || st.Display != held.Display || st.Type != held.Type {
 			st.Display, st.Type, changed = held.Display, held.Type, true

@@ -87,16 +87,15 @@ func newPlacer(in Input) *placer {
 	}
 	for c, component := range in.Components {
 		p.able[c] = p.open &^ unable[component.Name]
+		relaying := p.able[c]
 		for _, need := range component.Needs {
 			p.able[c] &= offering[need]
+			if shape.IsKindNeed(need) {
+				relaying &= offering[need]
+			}
 		}
 		if _, showable := slices.BinarySearch(in.Showable, c); showable && p.able[c] == 0 {
-			p.able[c], p.relays = p.open&^unable[component.Name], append(p.relays, c)
-			for _, need := range component.Needs {
-				if shape.IsKindNeed(need) {
-					p.able[c] &= offering[need]
-				}
-			}
+			p.able[c], p.relays = relaying, append(p.relays, c)
 		}
 		for _, link := range component.From {
 			if link.Component != c {

@@ -119,6 +119,16 @@ func (g Grant) Person() string {
 	return g.Visitor
 }
 
+// Screen is the name of the screen that the credential signs in, or "".
+func (g Grant) Screen() string {
+	for _, token := range g.Body.View().Tokens {
+		if token.Secret == g.Token && len(token.Offers) > 0 {
+			return token.ScreenName()
+		}
+	}
+	return ""
+}
+
 // Name is what the Body calls the host that answers.
 func (g Grant) Name() string {
 	if member := g.Body.View().MemberByKey(g.Here); member != nil {

@@ -30,7 +30,7 @@ func issuerName(view *view.View, issuer view.Issuer) string {
 func tokens(r *Request) (any, error) {
 	view, list := r.Body.View(), []api.Token{}
 	for _, token := range view.Tokens {
-		listed := api.Token{Name: token.Name, Role: api.Role(token.Role), Issuer: issuerName(view, token.Issuer)}
+		listed := api.Token{Name: token.Name, Role: api.Role(token.Role), Offers: token.Offers, Issuer: issuerName(view, token.Issuer)}
 		if scope := token.Scope; scope != nil {
 			listed.Inputs, listed.Outputs = scope.Inputs, scope.Outputs
 		}
@@ -57,6 +57,8 @@ func issueToken(r *Request) (any, error) {
 	}
 	if token.Role = cmp.Or(token.Role, api.Use); !slices.Contains(access.Ranks, token.Role) && token.Role != api.Hook {
 		return nil, api.Errorf(body.Rejected, "a role is hook, watch, use or owner, not %q", token.Role)
+	} else if token.Offers != nil {
+		return nil, api.Errorf(body.Rejected, "only a link from `bodyline page --screen` makes a screen")
 	}
 	return issue(r.Context(), r.Grant, token)
 }
@@ -64,7 +66,7 @@ func issueToken(r *Request) (any, error) {
 // issue saves a token with the given name, role, inputs and outputs, and fills in the rest.
 func issue(ctx context.Context, g access.Grant, token api.Token) (api.Token, error) {
 	bearer := api.NewBearer(g.Body.ID(), g.Here)
-	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.Issuer()}
+	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Offers: token.Offers, Issuer: g.Issuer()}
 	if token.Inputs != nil || token.Outputs != nil {
 		program, err := access.Deployed(ctx, g.Body)
 		if err != nil {

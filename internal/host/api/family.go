@@ -18,9 +18,9 @@ import (
 )
 
 // checkLink finds now what would otherwise fail only on the phone.
-func checkLink(r *Request, role api.Role, person string) error {
+func checkLink(r *Request, needsTiles bool, person string) error {
 	v, program := r.Body.View(), r.Body.Program()
-	if role == api.Family && program != nil && program.Hash == v.Program && program.Tiles == nil {
+	if needsTiles && program != nil && program.Hash == v.Program && program.Tiles == nil {
 		return api.Errorf(body.Rejected, `the program has no tiles, so the family would see nothing; add one for each thing that they may use, as in tile "lamp" {}, or give --role use`)
 	}
 	name := api.PersonPrefix + person
@@ -30,6 +30,30 @@ func checkLink(r *Request, role api.Role, person string) error {
 		return api.Errorf(body.Rejected, "%s is signed in already; choose another name for a second device, or first run `bodyline token revoke %s`", person, name)
 	}
 	return nil
+}
+
+// maxScreenOffers keeps the View small, which holds every token.
+const maxScreenOffers = 16
+
+// screenOffers returns all that a screen with these words offers, or nil if there are none.
+func screenOffers(v *view.View, words []string) ([]string, error) {
+	switch {
+	case len(words) == 0:
+		return nil, nil
+	case v.Version < record.ScreensVersion:
+		return nil, api.Errorf(body.Rejected, "screens need version %d; upgrade every member first", record.ScreensVersion)
+	case len(words) > maxScreenOffers:
+		return nil, api.Errorf(body.Rejected, "a screen offers %d words at most", maxScreenOffers)
+	}
+	offers := []string{shape.Display}
+	for _, word := range words {
+		if !tiles.IsPerson(word) {
+			return nil, api.Errorf(body.Rejected, "a screen cannot offer %q: %s", word, tiles.PersonRule)
+		} else if !slices.Contains(offers, word) {
+			offers = append(offers, word)
+		}
+	}
+	return offers, nil
 }
 
 var errSpent = api.Errorf(api.Denied, "this name has signed in by another link since this one was made; `bodyline page` prints a new one")

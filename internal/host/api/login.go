@@ -43,6 +43,8 @@ type pass struct {
 	role   api.Role
 	// person names the token, which then never makes way for another browser's.
 	person string
+	// offers is set for a screen.
+	offers []string
 	// height is that of the Body's chain when the link was made.
 	height uint64
 	visit  bool
@@ -178,10 +180,14 @@ func (s *Server) link(r *Request) (any, error) {
 	if !slices.Contains(access.Ranks, link.Role) && link.Role != api.Family {
 		return nil, api.Errorf(body.Rejected, "a browser's role is family, watch, use or owner, not %q", link.Role)
 	}
-	if err := checkLink(r, link.Role, request.For); err != nil {
+	offers, err := screenOffers(r.Body.View(), request.Offers)
+	if err != nil {
 		return nil, err
 	}
-	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, person: request.For, height: r.Body.View().Height, expires: nonblock.Uptime() + linkLife})
+	if err := checkLink(r, link.Role == api.Family && offers == nil, request.For); err != nil {
+		return nil, err
+	}
+	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, person: request.For, offers: offers, height: r.Body.View().Height, expires: nonblock.Uptime() + linkLife})
 	if err != nil {
 		return nil, err
 	}
@@ -245,7 +251,7 @@ func enrolBrowser(ctx context.Context, link pass) (api.Token, error) {
 		if err != nil {
 			return api.Token{}, err
 		}
-		return issue(ctx, link.issuer, api.Token{Name: api.PersonPrefix + link.person, Role: link.role})
+		return issue(ctx, link.issuer, api.Token{Name: api.PersonPrefix + link.person, Role: link.role, Offers: link.offers})
 	}
 	b := link.issuer.Body
 	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t view.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
@@ -255,7 +261,7 @@ func enrolBrowser(ctx context.Context, link pass) (api.Token, error) {
 		}
 	}
 	name := browserPrefix + time.Now().Format(time.DateOnly) + ":" + strings.ToLower(rand.Text()[:6])
-	return issue(ctx, link.issuer, api.Token{Name: name, Role: link.role})
+	return issue(ctx, link.issuer, api.Token{Name: name, Role: link.role, Offers: link.offers})
 }
 
 func (s *Server) logout(r *Request) (any, error) {

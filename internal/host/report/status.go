@@ -44,7 +44,7 @@ func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 	if s.CopyTotal > 0 {
 		report.Copy = &api.Progress{Bytes: s.Copied, Total: s.CopyTotal}
 	}
-	report.Fetching, report.Address = s.LacksBytes, describeAddress(s)
+	report.Fetching, report.Address, report.Screens = s.LacksBytes, describeAddress(s), describeScreens(s)
 	known := knownSleepers(s)
 	for _, m := range v.Members {
 		member := api.MemberStatus{
@@ -67,13 +67,12 @@ func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 	planned := program != nil && program.Hash == v.Plan.Program
 	if planned {
 		report.Program, report.Undecided = program.Name, language.UndecidedJoins(program.Program)
-		for c, reason := range refusals(&v.Plan) {
+		places, reasons := Places(s, program)
+		for c, reason := range reasons {
 			report.Refused[program.Components[c].Name] = reason
 		}
-		for c := range program.Components {
-			if on, ok := v.Plan.HostOf(c); ok {
-				report.Placement[program.Components[c].Name] = access.NameOf(v, on.Member)
-			}
+		for c, place := range places {
+			report.Placement[program.Components[c].Name] = place
 		}
 	}
 	report.Survives, report.Advice = advise(s, links)
@@ -101,16 +100,6 @@ func upByHearsay(s body.Status) (up []view.MemberID) {
 	return up
 }
 
-func refusals(plan *view.Plan) map[int]string {
-	reasons := map[int]string{}
-	for _, refusal := range plan.Refusals {
-		for _, c := range refusal.Components {
-			reasons[c] = refusal.Reason
-		}
-	}
-	return reasons
-}
-
 // Plan reports where a Body's components run, and why.
 func Plan(ctx context.Context, b *host.Body) (*api.Plan, error) {
 	ctx, cancel := context.WithTimeout(ctx, access.CatchUp)
@@ -132,12 +121,17 @@ func Plan(ctx context.Context, b *host.Body) (*api.Plan, error) {
 	for _, h := range plan.Hosts {
 		report.Hosts = append(report.Hosts, access.NameOf(v, h.Member))
 	}
-	reasons := refusals(plan)
+	status, _ := access.MemberStatus(ctx, b) // A member that does not run knows of no open screen.
+	status.View = v
+	places, reasons := Places(status, program)
 	for c := range plan.Placement {
 		component := &program.Components[c]
 		placed := api.Placed{Name: component.Name, Kind: component.Kind, From: access.Sources(program, component), Needs: component.Needs, Why: reasons[c]}
-		if on, ok := plan.HostOf(c); ok {
-			placed.Host, placed.Why = access.NameOf(v, on.Member), explain(plan, program, c)
+		if placed.Host = places[c]; placed.Host != "" {
+			placed.Why = explain(plan, program, c)
+			if status.Screens.Holder(component.Name) != nil {
+				placed.Why = "that screen is open, and offers " + strings.Join(component.Needs, ", ")
+			}
 		}
 		report.Components = append(report.Components, placed)
 	}

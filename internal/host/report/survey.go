@@ -100,7 +100,7 @@ func tally(report *api.Survey, s body.Status, b *host.Body) {
 	if !s.Majority {
 		trouble.Advice = list[0].Advice
 	}
-	for _, refusal := range plan.Refusals {
+	for _, refusal := range Refusals(s, program) {
 		trouble.Refused[refusal.Reason] += len(refusal.Components)
 	}
 	report.Troubled = append(report.Troubled, trouble)

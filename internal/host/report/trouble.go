@@ -59,7 +59,7 @@ func troubles(s body.Status, links dials, program *body.Program) []api.Trouble {
 	if s.View.Held {
 		list = append(list, api.Trouble{Kind: api.Held, Count: 1, Summary: api.HeldSummary, Advice: api.HeldAdvice})
 	}
-	list = append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
+	list = append(append(list, notRunning(s, program)...), ExplainAll(s.Troubles)...)
 	return append(list, BadTokens(links.BadTokens())...)
 }
 
@@ -105,8 +105,8 @@ func paused(troubles record.Troubles) map[string]string {
 	return reasons
 }
 
-func notRunning(plan *view.Plan, program *body.Program) (list []api.Trouble) {
-	for _, refusal := range plan.Refusals {
+func notRunning(s body.Status, program *body.Program) (list []api.Trouble) {
+	for _, refusal := range Refusals(s, program) {
 		count := len(refusal.Components)
 		if len(list) > listedRefusals {
 			rest := &list[listedRefusals]
@@ -115,7 +115,7 @@ func notRunning(plan *view.Plan, program *body.Program) (list []api.Trouble) {
 			continue
 		}
 		t := api.Trouble{Kind: api.NotRunning, Count: uint64(count), Summary: fmt.Sprintf("%d refused: %s", count, news.OneLine(refusal.Reason))}
-		if program != nil && program.Hash == plan.Program {
+		if program != nil && program.Hash == s.View.Plan.Program {
 			var names []string
 			for _, c := range refusal.Components[:min(count, namedRefused)] {
 				names = append(names, program.Components[c].Name)

@@ -97,7 +97,8 @@ func silence(spec *shape.Component, glance ledger.Glance, flow api.Flow) string 
 func hindrancesOf(status body.Status, links dials, program *body.Program) map[string][]string {
 	found := map[string][]string{}
 	if status.View.Plan.Program == program.Hash {
-		for c, reason := range refusals(&status.View.Plan) {
+		_, reasons := Places(status, program)
+		for c, reason := range reasons {
 			found[program.Components[c].Name] = []string{"it does not run: " + reason}
 		}
 	}

@@ -26,7 +26,7 @@ func mountFamily(server *hostapi.Server, scenes *stage) {
 		now := homeOf(r).current().shownTo(r.Grant)
 		return map[string]any{
 			"moment": now, "body": r.Body.View().Body.String(),
-			"clock": access.Clock(), "role": r.Grant.Role, "visitor": r.Grant.Credential == access.Credential{},
+			"clock": access.Clock(), "role": r.Grant.Role, "screen": r.Grant.Screen() != "", "visitor": r.Grant.Credential == access.Credential{},
 		}, nil
 	})
 

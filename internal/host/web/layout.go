@@ -3,11 +3,12 @@ package web
 import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/report"
 	"github.com/hearthnet/bodyline/internal/lang/tiles"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// layout is what changes only with the program or the plan.
+// layout is what changes only with the program, the plan or the screens.
 type layout struct {
 	Version    string `json:"version"`
 	Program    string `json:"program"`
@@ -38,23 +39,20 @@ type field struct {
 	Fields   []field  `json:"fields,omitempty"`
 }
 
-func layOut(version string, v *view.View, program *body.Program) layout {
+func layOut(version string, s body.Status, program *body.Program) layout {
 	l := layout{Version: version, Components: []node{}}
 	if program == nil {
 		return l
 	}
-	plan := &v.Plan
-	if plan.Program != program.Hash {
-		plan = new(view.Plan) // The plan for this program is on its way.
+	var places map[int]string
+	if l.Program = program.Name; s.View.Plan.Program == program.Hash { // Otherwise the plan for this program is on its way.
+		l.Refusals = report.Refusals(s, program)
+		places, _ = report.Places(s, program)
 	}
-	l.Program, l.Refusals = program.Name, plan.Refusals
 	forms := map[string]*int{}
 	for i := range program.Components {
 		c := &program.Components[i]
-		n := node{Name: c.Name, Kind: c.Kind, Needs: c.Needs}
-		if on, ok := plan.HostOf(i); ok && v.Member(on.Member) != nil {
-			n.Host = v.Member(on.Member).Name
-		}
+		n := node{Name: c.Name, Kind: c.Kind, Needs: c.Needs, Host: places[i]}
 		for _, link := range c.From {
 			n.From = append(n.From, link.Component)
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
@@ -137,12 +137,14 @@ func (s *scene) refresh() error {
 	if err != nil {
 		return err
 	}
+	known, _ := access.MemberStatus(ctx, s.body) // Without it, no screen is open.
 	if !status.Majority {
 		ctx, cancel = context.WithTimeout(ctx, lonelyPatience)
 		defer cancel()
 	}
 	view, program := s.body.View(), s.body.Program()
-	if err := s.arrange(view, program); err != nil {
+	known.View = view
+	if err := s.arrange(known, program); err != nil {
 		return err
 	}
 	pace := paceOf(program)
@@ -176,9 +178,12 @@ func (s *scene) refresh() error {
 	return err
 }
 
-// arrange lays the graph out again if the program or the plan has changed.
-func (s *scene) arrange(view *view.View, program *body.Program) (err error) {
-	version := fmt.Sprint(view.Plan.Epoch)
+// arrange lays the graph out again if the program, the plan or a screen has changed.
+func (s *scene) arrange(known body.Status, program *body.Program) (err error) {
+	version := fmt.Sprint(known.View.Plan.Epoch)
+	for _, held := range known.Screens.Held {
+		version += fmt.Sprint(".", held.Tenure)
+	}
 	if program != nil {
 		version += "-" + program.Hash.Short()
 	}
@@ -190,7 +195,7 @@ func (s *scene) arrange(view *view.View, program *body.Program) (err error) {
 		s.displays = newDisplays(s.body, program)
 	}
 	s.version, s.program = version, program
-	s.frame.layout, err = json.Marshal(layOut(version, view, program))
+	s.frame.layout, err = json.Marshal(layOut(version, known, program))
 	return err
 }
 

@@ -52,6 +52,40 @@ export interface Now {
   clock: number;
   role: string;
   visitor: boolean;
+  screen?: boolean;
+}
+
+// What the host sends to a screen: screen.go and screen_values.go.
+
+export interface ScreenLine {
+  session?: string;
+  name?: string;
+  held?: HeldDisplay[];
+  tenure?: number;
+  values?: ScreenValue[];
+  earlier?: ScreenValue;
+}
+
+export interface HeldDisplay {
+  name: string;
+  label: string;
+  tenure: number;
+  after: number;
+}
+
+export interface ScreenValue {
+  seq: number;
+  time?: number;
+  again?: boolean;
+  missed?: number;
+  parts: ScreenPart[];
+}
+
+export interface ScreenPart {
+  name?: string;
+  text?: string;
+  picture?: string;
+  type?: string;
 }
 
 // A sight is all that the family's view showed at one time.

@@ -1,6 +1,6 @@
 // Package web serves the page that shows a Body: the family's tiles, and the operator's view of its hosts.
 //
-// A tab holds nothing open on the host. It polls, and all the tabs of a Body share one scene,
+// Unless it is a screen, a tab holds nothing open on the host. It polls, and all the tabs of a Body share one scene,
 // which is refreshed at a pace of its own and dropped soon after the last of them stops asking.
 package web
 
@@ -51,12 +51,14 @@ func Mount(server *hostapi.Server) {
 
 	scenes := new(stage)
 	mountFamily(server, scenes)
+	mountScreens(server, scenes)
 	serve := func(pattern string, part func(*frame) []byte) {
 		server.HandlePage(pattern, api.Watch, func(r *hostapi.Request) (any, error) {
 			current, err := scenes.of(r.Body).current()
 			if err == nil {
 				r.Writer.Header().Set("Bodyline-Role", string(r.Grant.Role))
 				r.Writer.Header().Set("Bodyline-May-Vouch", strconv.FormatBool(server.MayVouch(r)))
+				r.Writer.Header().Set("Bodyline-Screen", strconv.FormatBool(r.Grant.Screen() != ""))
 				r.Writer.Header().Set(hostapi.ClockHeader, strconv.FormatInt(access.Clock(), 10))
 				write(r.Writer, "application/json", part(current))
 			}
@@ -90,13 +92,17 @@ func serveAsset(w http.ResponseWriter, r *http.Request, name string) {
 }
 
 func write(w http.ResponseWriter, contentType string, content []byte) {
+	setHeaders(w, contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writePatience))
+	_, _ = w.Write(content) // The tab may have gone.
+}
+
+func setHeaders(w http.ResponseWriter, contentType string) {
 	header := w.Header()
 	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(len(content)))
 	header.Set("Content-Security-Policy", policy)
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writePatience))
-	_, _ = w.Write(content) // The tab may have gone.
 }

@@ -29,6 +29,8 @@ type Claim struct {
 	// does not know the plan. Components that are not in the generated program are ignored.
 	Placement map[string]string
 	Refused   map[string]string
+	// Relays names the displays whose hosts only keep their values for a screen.
+	Relays []string
 }
 
 // How many plans and records are remembered, counted back from the newest.
@@ -47,6 +49,7 @@ type claims struct {
 	plans map[uint64][]string
 	// writers holds who wrote deliveries in the epochs whose plans no host has shown yet.
 	writers map[uint64]map[int]string
+	screens
 }
 
 type progress struct{ boot, epoch uint64 }
@@ -55,6 +58,7 @@ func newClaims() claims {
 	return claims{
 		offers: map[string][]string{}, latest: map[string]progress{}, records: map[uint64]string{}, holders: map[uint64]string{},
 		plans: map[uint64][]string{}, writers: map[uint64]map[int]string{},
+		screens: screens{paired: map[string][]string{}, displays: map[string]*display{}},
 	}
 }
 
@@ -137,6 +141,7 @@ func (c *Checker) plan(claim *Claim) {
 		return
 	}
 	c.summary.Plans++
+	c.placedDisplays(claim)
 	remember(c.claims.plans, claim.Epoch, hosts, keptPlans)
 	for at, host := range hosts {
 		name, needs := c.program.Components[at].Name, c.program.Components[at].Needs
@@ -179,8 +184,7 @@ func (c *Checker) refusal(claim *Claim, name string, needs []string) {
 }
 
 func (c *Checker) able(host string, needs []string) bool {
-	offers := c.claims.offers[host]
-	return !slices.ContainsFunc(needs, func(need string) bool { return !slices.Contains(offers, need) })
+	return covers(c.claims.offers[host], needs)
 }
 
 // wrote checks that host ran the output at this position in this epoch, now or once the plan is known.

@@ -84,6 +84,12 @@ var mutants = []struct {
 		{"replica/blind.go", "v.outline == nil || outline.Height > v.outline.Height", "v.outline == nil"},
 	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
+	{"a screen's needs ignored", "screens", []edit{{"screen/screen.go", "return !slices.Contains(screen.Offers, need)", "return false"}}},
+	{"a relay passes for a host with the needs", "screens", []edit{{"leader/plan.go", "= placement.Relays,", "= nil,"}}},
+	{"a screen's repeats unmarked", "screens", []edit{{"judge/screens.go", "max(last.Again, min(last.Through, flow.Head))", "last.Again"}}},
+	{"a screen goes past its limit", "screens", []edit{{"gateway/screen.go", "seq > st.Through || ", ""}}},
+	{"a screen's values count as shown when sent", "screens", []edit{{"gateway/screen.go", "Values: values})", "Values: values})\nst.screen.Confirm(st.Tenure, st.given)"}}},
+	{"a screen's fence removed", "screens", []edit{{"judge/screens.go", "s.Tenure == shown.Tenure && ", ""}}},
 
 	{"a meeting takes what is there", OrderStory, []edit{{"runner/order.go", "any = !careful && !u.meets && !u.wary ||", "any = !careful && !u.wary ||"}}},
 	{"a join forgets the order that it chose", OrderStory, []edit{{"runner/order.go", "origin = origin.Behind(&u.last)", "_ = origin"}}},

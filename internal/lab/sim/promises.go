@@ -78,6 +78,9 @@ func (w *world) describePlan(claim *history.Claim, plan *view.Plan, graph *graph
 			claim.Refused[component.Name] = plan.Reason(c)
 		}
 	}
+	for _, c := range plan.Relays {
+		claim.Relays = append(claim.Relays, graph.Components[c].Name)
+	}
 	if plan.Epoch > w.refusedEpoch {
 		w.refusedEpoch, w.refusedNow = plan.Epoch, claim.Refused
 	}

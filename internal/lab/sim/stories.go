@@ -78,6 +78,7 @@ var stories = slices.Concat([]story{
 
 	{"rolling-upgrade", 0, 3, (*world).rollingUpgrade},
 	{"live-edits", 0, 0, (*world).liveEdits},
+	{"screens", 0, 0, (*world).screens},
 	{"slow-values", 0, 3, (*world).slowValues},
 
 	{"crash-in-swap", 4, 4, (*world).crashInSwap},

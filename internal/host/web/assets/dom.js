@@ -58,7 +58,7 @@ const hues = [215, 38, 150, 290, 185, 325, 80, 255];
 // tint gives an element the colour of a member.
 export function tint(element, members, name) {
   const place = members.findIndex((member) => member.name === name);
-  if (place >= 0) element.style.setProperty("--hue", hues[place % hues.length]);
+  if (place >= 0 || name.startsWith("screen:")) element.style.setProperty("--hue", hues.at(place % hues.length));
   return element;
 }
 

@@ -37,6 +37,7 @@ export function showGraph(current, currentStatus) {
 
 // halted says why a host is not running what the last plan gave it, if it is not.
 function halted(host) {
+  if (host.startsWith("screen:")) return "";
   if (!status.members.some((member) => member.name === host && member.up)) return "away";
   return status.majority ? "" : "stopped";
 }

@@ -5,6 +5,7 @@ import { byId, setText, whileHidden } from "./dom.js";
 import { showGraph, showTraffic } from "./graph.js";
 import { showHome } from "./home.js";
 import { showAttention, showDevices, showDisplays, showMembers, showSilence, showTimeline, showVerdict, showWait } from "./panels.js";
+import { beScreen } from "./screen/screen.js";
 import { showInputs } from "./send.js";
 import { body as bodyPrefix, call, mayVouch, Refusal, showSignedOut, SignedOut, signIn, signOut, stay } from "./session.js";
 import { showAddress, showStops } from "./stops.js";
@@ -33,6 +34,7 @@ async function poll() {
   byId("main").hidden = byId("sign-out").hidden = false;
   byId("main").classList.remove("stale");
   notice("");
+  if (response.headers.get("Bodyline-Screen") === "true") void beScreen();
   showVerdict(layout, pulse);
   showMembers(layout, pulse.status);
   showVouch(pulse.status, mayVouch(response));

@@ -3,6 +3,7 @@
 /** @import { Board, Sight } from "../../types.js" */
 import { notice } from "../dock.js";
 import { arrange, byId, el, fieldById, series, setText, whileHidden } from "../dom.js";
+import { beScreen } from "../screen/screen.js";
 import { body, continueAt, keepSight, keptSight, pasteLink, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
 import { ask, callHost, host, identity, members, sleep, untilHurried } from "./reach.js";
 import { checkSpares } from "./spares.js";
@@ -53,7 +54,7 @@ function room(name) {
 function filter() {
   const words = fieldById("find").value.toLowerCase().split(/\s+/);
   for (const { tile, element } of views.values()) element.hidden = !words.every((word) => `${tile.room ?? ""} ${tile.label} ${tile.name}`.toLowerCase().includes(word));
-  byId("nothing").hidden = [...views.values()].some((view) => !view.element.hidden);
+  byId("nothing").hidden = views.size ? [...views.values()].some((view) => !view.element.hidden) : !byId("screen").hidden;
   setText(byId("nothing"), views.size ? "Nothing matches." : "There is nothing to show yet.");
 }
 
@@ -88,7 +89,8 @@ function switchOn(suspects) {
 
 async function poll() {
   const [asked, askedAt] = [performance.now(), Date.now()];
-  const { moment: now, role, visitor } = await ask();
+  const { moment: now, role, visitor, screen } = await ask();
+  if (screen) void beScreen();
   if (now.board !== board?.version) board = /** @type {Board} */ (await (await callHost("tiles")).json());
   if (now.board !== board.version) return; // A deploy came in between.
   const hosts = JSON.stringify([host.origin, members]);
