@@ -59,6 +59,20 @@ Each but the last took about three minutes on 32 busy cores, and each had about 
 
 A run from 200001, between the first two, had at least 25 failures. Of the three from 500001, one was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are fixed, and that entry has the later ones.
 
+These runs followed, in this order, each on 16 busy cores. [That entry](bugs/rare-swaps-in-the-one-test.md#a-hundred-thousand-more-seeds) has the cause of each failure but one.
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 3000001 to 3030000 | `e62dd2c5` | 12 |
+| 3030001 to 3060000 | `49db7252` | 11 |
+| 3060001 to 3080000 | A part of `610c8459`, without the fixes of outages | 10 |
+| 3080001 to 3100000 | Nearly all of `610c8459` | 1, the judge's mistake |
+| From 3100001, stopped early | `610c8459` | 1, the judge's mistake |
+| From 3120001, stopped early | `87ca691c` | 1, the test's mistake |
+| 3140001 to 3150000 | `905124ef` | 0 |
+
+One clean run of 10,000 does not show that no rarer cause is left. Several of those that were found showed only once in all these seeds.
+
 ## Broken runners
 
 Nine are among the simulator's mutants. These are the first seeds that caught each, when they were added.

@@ -34,7 +34,7 @@ The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer
 Three seeds were left open. 1000886 still failed on `a80018b5` without `fa260be3`, and was the judge's mistake. 1200343 and 1201495 passed on each of three builds that we made from that description, so we never traced them.
 We [played new seeds](../one-test.md#runs-of-10000-new-seeds) instead, and traced every failure. The judge prints the place that a case gives, so we also printed the runner's own origins, choices and answers. That showed most causes at once.
 
-Each fix of the product has a test that failed before, in `runner/places_test.go`, `late_tick_test.go`, `start_values_test.go` or `ahead_test.go`. All but the last two apply from language 6.
+Each of the first twelve has a test that failed before, in `runner/places_test.go`, `late_tick_test.go`, `start_values_test.go` or `ahead_test.go`. The first ten apply from language 6.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -76,3 +76,6 @@ A timer that has been passed could take the place of its return without the save
 We thought that two start values must not share a turn behind a join, but each keeps its paths' order there. And the first timer that took the place of its return made the next one be born at that time.
 
 **Cost.** A gate now waits for more, as [the manual](../../docs/order.md#while-a-component-does-not-run) says. A value that is ahead takes no chain, and a moved one has up to two more bytes. None of this has been timed.
+
+**Suspected from reading, and shown by no seed or test.** As a pause ends, a step that took a value ahead may be in flight while a returning timer asks what has passed it.
+A join that a path goes round can still give a late value the turn that a join in front gives to another. And past 16 outages under wrong calendars, the clock joins the oldest, which need not keep their times in order.

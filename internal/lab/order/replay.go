@@ -235,12 +235,26 @@ func (j *Judge) placeOfTimer(c int, t trial.Timer, told runner.Testimony) record
 			origin = origin.Behind(&last)
 		}
 	}
-	// One that a step has left overdue may follow all that other components took before the plan.
-	isStepped := len(j.clock.Corrections) > 0 && (j.clock.HasOutageSince(t.Noted.Epoch) || t.Late.Before.Epoch != 0)
-	if turn := told.Origin.Turn().Origin(); isStepped && told.Origin.Depth == 0 && turn.Compare(&origin) > 0 && turn.Time <= j.planned {
+	// One that a step has left overdue may follow all that other components took before the plan, and before it was due by the former time.
+	turn, by := told.Origin.Turn().Origin(), j.steppedPast(t)
+	if by > 0 && told.Origin.Depth == 0 && turn.Compare(&origin) > 0 && turn.Time <= min(j.planned, t.Due+by) {
 		return turn
 	}
 	return origin
+}
+
+// steppedPast is how far the time has stepped forward without a timer, since that is from before an outage.
+func (j *Judge) steppedPast(t trial.Timer) (by int64) {
+	noted := t.Noted
+	if end, fromBefore := t.Late.End(); fromBefore {
+		noted = end
+	}
+	for _, step := range j.clock.Corrections {
+		if noted.Epoch < step.First {
+			by += max(step.By, 0)
+		}
+	}
+	return by
 }
 
 // timeOfPlace is when a timer is due. A block that sees the present places it earlier, by the margin of the host that set it,
