@@ -28,14 +28,22 @@ An independent tester (a model) found the state in three more places. `TestAnEdi
 | Reports showed the state once `secret_env` was edited away. | That deploy asks. |
 
 To store a reference in place of each secret was weighed. It would keep them out of the log too, but `secret set` would then rewrite the state, and with it any text that only happened to equal the old secret.
-So a secret that has been replaced is no longer hidden, if the worker brings it out of its state. The host no longer has it.
-That is still open, since a host could keep what it needs to know a former secret again. `TestAWorkersErrorShowsNoSecretThatHasBeenReplaced` is marked to fail.
 
-These fixes were argued, and none was built:
+## A secret that has been replaced
 
-| Design | What stands in its way |
+A secret that had been replaced was no longer hidden, if the worker brought it out of its state. The host no longer had it.
+
+**Fix.** In a program of version 6, the state of a worker with secrets is stored beside a list of those that its texts contain (`resident.Guarded`). Each call hides these too, on any host, and an answer keeps only those that are still in its state.
+The worker and its `migrate` see the state alone. A conversion carries the list over, and adds or removes it when a deploy gives the worker its first secret or takes its last.
+
+| Design that lost | Why |
 |---|---|
 | Keep the former secret on the host | A secret that its owner has replaced or removed would stay on every host's disk. |
 | Keep its length and a keyed hash | The key lies beside it, so a PIN or password can be guessed from that. A hash finds no escaped spelling, and a host that joined later has none. |
-| Hide each text of the given state in errors | It passes the marked test, but misses a secret that is only a part of such a text, and any that the worker emits. It also garbles causes that hold no secret. |
-| Store, with the state, where the secrets of that moment lie in it | This would do, on any host, and keeps nothing that the state lacks. It changes how a worker's state is stored, and the marks must outlast each answer and a `migrate`. |
+| Hide each text of the given state in errors | It misses a secret that is only a part of such a text, and any that the worker emits. It also garbles causes that hold no secret. |
+| Mark the places within the state's own texts | A `migrate` would see the marks, and could cut them. |
+| Carry the list by rewriting the text of `migrate` | This was built. The inner expression lost the type that was wanted of it, so one that gave an enum no longer compiled. |
+
+**What is not listed.** A PIN that is stored as a number looks like a count, and to list it would put the PIN of every worker that counts past it in the log. State from before that deploy gets its list with the next answer that stores it.
+
+**Tests.** `TestAWorkersErrorShowsNoSecretThatHasBeenReplaced` and `TestAReplacedSecretStaysHiddenThroughAnswersAndEdits` failed before.

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/resident"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
@@ -37,9 +38,13 @@ func LayoutOf(edit shape.StateEdit, at int64) Layout {
 
 // Wider reports whether every value of one type is, or converts without loss to, one of the other.
 func Wider(from, to string) bool {
-	of, err := value.ParseType(to)
+	narrow, err := value.ParseType(from)
+	if err != nil {
+		return false
+	}
+	wide, err := value.ParseType(to)
 	if err == nil {
-		err = Layout{Type: from}.Check(of)
+		_, err = expr.Convert(narrow, wide)
 	}
 	return err == nil
 }
@@ -61,6 +66,25 @@ func (l Layout) compile(to *value.Type) (step, error) {
 	if err != nil {
 		return step{}, err
 	}
+	own, err := l.compileFrom(resident.Unguarded(from), resident.Unguarded(to))
+	was, is := resident.IsGuarded(from), resident.IsGuarded(to)
+	if err != nil || !was && !is {
+		return own, err
+	}
+	return step{from, func(v value.Value) (value.Value, error) {
+		var secrets []string // They stay listed until the next answer.
+		if was {
+			v, secrets = resident.Unguard(v)
+		}
+		v, err := own.apply(v)
+		if is && err == nil {
+			v = resident.Guard(v, secrets)
+		}
+		return v, err
+	}}, nil
+}
+
+func (l Layout) compileFrom(from, to *value.Type) (step, error) {
 	if l.Migrate == "" {
 		widen, err := expr.Convert(from, to)
 		return step{from, widen.Try}, err

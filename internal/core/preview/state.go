@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/resident"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -44,10 +45,13 @@ func noteWideStates(saved *ledger.Ledger, listed *changeList, k *judge.Carry) {
 }
 
 func mayOutgrow(stored, wanted string, bytes int64) bool {
-	if !handover.Wider(stored, wanted) {
+	from, fromErr := value.ParseType(stored)
+	to, toErr := value.ParseType(wanted)
+	if fromErr != nil || toErr != nil {
 		return false
 	}
-	from, _ := value.ParseType(stored) // Wider has read both.
-	to, _ := value.ParseType(wanted)
+	if from, to = resident.Unguarded(from), resident.Unguarded(to); !handover.Wider(from.String(), to.String()) {
+		return false
+	}
 	return to.MayPassItems(from, bytes) || to.MostWidened(from, bytes) > shape.MaxValueBytes
 }

@@ -21,8 +21,14 @@ func (u *unit) lostState(key string, of *component.Type, data []byte, cause erro
 		return lost
 	}
 	lost := u.failure(fmt.Sprintf("%v; the key %.1024q starts afresh, and the value is its state without secrets", errSecretState, key))
+	var former []string
+	if whole, err := of.DecodeState(data); err == nil && resident.IsGuarded(of) {
+		whole, former = resident.Unguard(whole)
+		of = resident.Unguarded(of)
+		data = of.Append(nil, whole)
+	}
 	text, _ := of.ToJSON(nil, data) // What cannot be read is left out.
-	text = worker.Hide(text)
+	text = worker.Hide(text, former)
 	if hidden, err := of.ParseJSON(text); err == nil {
 		lost.Attach(of, of.Append(nil, hidden))
 	} else { // A secret was a number.

@@ -5,6 +5,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/resident"
 )
 
+// onlyGuards reports whether a worker's state stays as it is, but for the list of its secrets.
+func (e editor) onlyGuards() bool {
+	if resident.Of(e.running) == nil || e.running.State == nil || e.before.Kind != e.after.Kind || !e.onlyRetypes() {
+		return false
+	}
+	return resident.Unguarded(e.running.State).Equal(resident.Unguarded(e.built().instance.State))
+}
+
 // disclosures asks before a worker loses its secrets and keeps its state, since reports hide that only while it has some.
 // A Body that cannot ask refuses it.
 func (e editor) disclosures(state shape.StateEdit) []shape.Leftover {

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/resident"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
@@ -210,6 +211,13 @@ func (e editor) state() shape.StateEdit {
 		if edit = e.state(); !edit.Dropped {
 			edit.Type, edit.Converted = e.built().instance.State.String(), true
 		}
+	case retyped && e.onlyGuards():
+		same := *e.before
+		same.State, e.before = e.after.State, &same
+		if kept := e.state(); kept.Dropped {
+			return kept
+		}
+		edit.Converted = true
 	case !e.running.Built() && retyped && e.before.State != "" && e.before.Kind == e.after.Kind:
 		edit.Note = "the type of its saved state was not recorded; to keep it, deploy once with the kind as it was"
 	case e.before.State == "" || !e.running.Built():
@@ -337,10 +345,11 @@ const widenedTypeSince = 5
 func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 	fresh, saved := e.built(), e.running.State
 	to := fresh.instance.State
-	if to == nil || stateDigest(strings.Replace(fresh.layout, "state "+to.String(), "state "+edit.Type, 1)) != e.before.State {
+	if !e.onlyRetypes() {
 		edit.Note = "its key, or what its state means, has changed"
 		return edit
 	}
+	saved, to = resident.Unguarded(saved), resident.Unguarded(to)
 	switch {
 	case migrates:
 		edit.Migrate, edit.Recast, edit.Note = e.after.Migrate, true, "migrate converts its state"
@@ -361,9 +370,16 @@ func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 	} else if err != nil {
 		edit.Migrate, edit.Language, edit.Note = "", 0, fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", saved, to)
 	} else if !migrates && e.language >= widenedTypeSince {
-		edit.To = to.String()
+		edit.To = fresh.instance.State.String()
 	}
 	return edit
+}
+
+// onlyRetypes reports whether the state's fingerprint differs just by its type.
+func (e editor) onlyRetypes() bool {
+	fresh := e.built()
+	to := fresh.instance.State
+	return to != nil && stateDigest(strings.Replace(fresh.layout, "state "+to.String(), "state "+e.running.State.String(), 1)) == e.before.State
 }
 
 // stateSlots returns the slots that may make up the state. A pairer keeps nothing of the inputs that have none.

@@ -17,8 +17,8 @@ type Resident interface {
 	Retired() error
 	// HasSecrets reports whether its process is given any. Its state may then hold them.
 	HasSecrets() bool
-	// Hide returns JSON without those secrets, or nil if it has yet to learn them.
-	Hide(text []byte) []byte
+	// Hide returns JSON without those secrets and some former ones, or nil if it has yet to learn them.
+	Hide(text []byte, former []string) []byte
 	// Loading reports whether its first process has yet to show, on this host, whether it works.
 	Loading() bool
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"errors"
@@ -51,6 +52,27 @@ func (s *Secrets) Get(name string) (string, error) {
 		}
 	}
 	return secret, nil
+}
+
+// With returns Secrets that also hide some which have been replaced. It changes nothing, since others may be reading.
+func (s *Secrets) With(former []string) *Secrets {
+	for _, secret := range former {
+		if secret != "" && !slices.Contains(s.known, secret) {
+			s = &Secrets{s.Site, withSecret(slices.Clip(s.known), secret), s.likely, s.suspect, s.Public}
+		}
+	}
+	return s
+}
+
+// Within lists those that the texts of a value in JSON repeat.
+func (s *Secrets) Within(value []byte) (found []string) {
+	for _, secret := range s.known {
+		alone := Secrets{known: []string{secret}, Public: s.Public}
+		if !slices.Contains(found, secret) && !bytes.Equal(alone.MaskedTexts(value), value) {
+			found = append(found, secret)
+		}
+	}
+	return found
 }
 
 // isCredential reports whether what follows a secret's first word is a secret by itself.

@@ -58,6 +58,8 @@ type exchange struct {
 	// matter is the part of the request with the value and the state. place is zero in a trial, which has no plans.
 	matter []byte
 	place  resident.Place
+	// former are the secrets that the state had in it, which may have been replaced since.
+	former []string
 	// room is what the call may still take of the Body's memory.
 	room int64
 	// Once done is closed it has an answer or an error, or neither if it is to be postponed.
@@ -70,7 +72,8 @@ type exchange struct {
 
 // BuildWorker builds the worker kind.
 func BuildWorker(b component.Builder) component.Processor {
-	w := &worker{Signature: foreign.Build(b), Command: NewCommand(b), calls: make(chan *exchange), told: make(chan struct{})}
+	w := &worker{Signature: foreign.Read(b), Command: NewCommand(b), calls: make(chan *exchange), told: make(chan struct{})}
+	w.Declare(b, w.HasSecrets())
 	if b.Has("code") {
 		code := strings.ReplaceAll(strings.TrimPrefix(string(b.File("code")), "\ufeff"), "\r\n", "\n")
 		if w.code = []string{code}; len(code) > maxCodeBytes || hasNUL(code) {
@@ -89,9 +92,9 @@ func (*worker) LimitsItself() {}
 func (w *worker) HasSecrets() bool { return len(w.SecretEnv) > 0 }
 
 // Hide implements resident.Resident.
-func (w *worker) Hide(text []byte) []byte {
+func (w *worker) Hide(text []byte, former []string) []byte {
 	if secrets := w.secrets.Load(); secrets != nil {
-		return secrets.Masked(text)
+		return secrets.With(former).Masked(text)
 	}
 	return nil
 }
@@ -130,7 +133,7 @@ func (w *worker) Process(ctx component.Context, _ int, v component.Value) error 
 		call.request = append(append(call.request, `,"state":`...), given.Saved...)
 	}
 	call.request = append(call.request, "}\n"...)
-	call.matter, call.room = call.request[len(head):], foreign.RoomLeft(ctx)
+	call.matter, call.room, call.former = call.request[len(head):], foreign.RoomLeft(ctx), given.Secrets
 	if placed, is := wrapped.As[resident.Placed](ctx); is {
 		call.place = placed.Place()
 	}
@@ -241,7 +244,7 @@ func (w *worker) obey(ctx component.Context, key string, call *exchange) error {
 		if err != nil {
 			return call.misfit("state", w.State, exact.State)
 		}
-		ctx.Store(key, v)
+		w.Store(ctx, key, v, call.secrets.Within(exact.State))
 	}
 	return nil
 }

@@ -62,6 +62,7 @@ func (w *worker) Stay(ctx context.Context, site component.Site) error {
 			}
 			ends = 0
 		}
+		c.secrets = c.secrets.With(call.former) // The process may remember them.
 		call.secrets = c.secrets
 		if call.answer, err = c.answer(ctx, call); err == nil || ctx.Err() != nil {
 			finish(nil)
