@@ -1,6 +1,7 @@
 package access
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -21,5 +22,25 @@ filter "rule" {; from = in; when = value == "smoke"; }; output "siren" { from = 
 			t.Fatalf("the rule's input is refused: %+v", got)
 		}
 		Eventually(t, "the value taken", func() bool { return a.Traffic().Components["rule"].In > saved })
+	}
+}
+
+func TestAMessageThatManyInputsReadStaysWithinAShareOfDisk(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "a share of 1 MiB holds") {
+		return
+	}
+	program := `input "in" { type = string }; mqtt_out "copy" {; from = in; topic = "picture"; }`
+	const readers = 12
+	for n := range readers {
+		program += fmt.Sprintf(`; mqtt_in "in%[1]d" {; topic = "picture"; type = string; }; output "out%[1]d" { from = in%[1]d }`, n)
+	}
+	h := OpenBrokerHosts(t, 1)[0]
+	h.Deploy(strings.ReplaceAll(program, ";", "\n"))
+	setShare(h.Device, 1).Send("in", strings.TrimSpace(Noise(200_000)))
+	Eventually(t, "the copies", func() bool {
+		return h.Traffic().Components["copy"].Unacknowledged == 0 && h.Traffic().Components["copy"].In == 1
+	})
+	if stored := h.Traffic().StoredBytes; stored > 1<<20 {
+		t.Errorf("a share of 1 MiB holds %d bytes", stored)
 	}
 }

@@ -56,7 +56,26 @@ A Body may have to grow before it can shrink, so no rule on one step's size can 
 
 To refuse every call that makes over an eighth of the share was weighed too. It stops values that fit, and does not bound several at once.
 
-**Still open.** What a program makes can pass the allowance before its components are paused.
+**Tests.** Those in `e2e/access/disk_test.go` on a device's message, the broker's queues and an effect's answer failed before the fix. `TestABacklogThatAMapLengthensIsWorkedOffUnderALoweredShareOfDisk` failed while steps waited at the leader.
+The test in `disk_known_test.go` of the rule that stops beside a history is marked to fail.
 
-**Tests.** Those in `e2e/access/disk_test.go` on a device's message, the broker's queues and an effect's answer failed before the fix. `TestABacklogThatAMapLengthensIsWorkedOffUnderALoweredShareOfDisk` failed while steps were weighed.
-`TestAValueThatAProgramMakesStaysWithinAShareOfDisk` is marked to fail, and so is the test in `disk_known_test.go` of the rule that stops beside a history.
+## Each step is weighed
+
+That stop had two causes, and neither was the weighing. The step that waited held all components behind it on its host, which were the ones that could make room. And a Body that was past a lowered allowance could not grow at all.
+
+**Fix.** A step that does not fit no longer waits. The leader leaves it out and ends the epoch, which undoes all that was built on it. In the next, only the components that made it grow are paused, each until its own need fits (`limits/growth.go`). One leader weighs all steps, small ones too, so the bound holds for many components and hosts at once. Nothing new is stored or sent.
+
+- A step does not show the size of values that were made and taken within it. A component that took such values is paused only until they are saved, or one before it proves to lack room. Otherwise a `delay` would wait for room on behalf of its `map`, with its timers stopped.
+- A Body that is found past its allowance, as that is set or a leader begins, may use the eighth that is meant for a value under way, above the least that it has stored since.
+
+To have each runner check its calls against the room that it was last told of would spare the new plan. But each host would count the same room as its own.
+
+**Measured.** A share of 1 MiB held 2.7 MB of one `range` and 3.2 MB of eight. Both now stay within it, and so do forty small ones. Eight or forty that pass a `delay` take turns, and all arrive.
+That test took about 3 s in eight runs of ten, and over 30 s in two. The likely cause is that the blobs of an epoch that has ended stay reserved for 30 s.
+
+**Cost.** Each refusal takes a plan. A call that needs more than can ever be freed stays paused until the allowance is raised, since no rule can both keep the bound and go on.
+A large value and what replaces it are both stored until that step is saved. Eight lists on their way into a `delay` so took 1.5 MB of the 1 MiB for a moment.
+
+**Still open.** The broker's own steps are not weighed. One message of 200 KB that twelve `mqtt_in`s read took 2.4 MB. `TestAMessageThatManyInputsReadStaysWithinAShareOfDisk` is marked to fail.
+
+**Tests.** `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` and `TestValuesThatManyComponentsMakeAtOnceStayWithinAShareOfDisk` failed before. In the simulator, `TestStepsThatWaitForAShareOfDiskLoseNothingToAFault` kills hosts beside such pauses.
