@@ -65,3 +65,6 @@ By reading, a step published 128 of its messages, so the log could keep up with 
 Its messages are now ten times as large, and it passed 87 of 87 under the detector.
 
 It is a weak guard in either form. With all outputs in one lane, the old form failed in 5 of 30 runs and the new in 8 of 38, probably because the siren shares its time with the last of the log.
+
+An independent tester (a model) then showed that the input's portions decide the siren's place, so no bound on that could tell the two apart.
+`TestABacklogHoldsUpOnlyTheOutputsThatShareItsTopic` fills the log's outbox first, and runs the broker step by step. With one lane it fails each time, since the siren takes 30 steps, where it may take two.

@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // meetingInputs is a program whose two inputs lead to one gate, and always have room.
@@ -29,15 +27,7 @@ func newMeetingInputs(r *rig) meetingInputs {
 		}
 	}
 	gate := shape.Component{Name: "gate", Kind: "gate", From: []shape.Link{{Component: 0}, {Component: 1}}}
-	g, err := graph.Decode(graph.EncodeProgram(&shape.Program{Components: []shape.Component{input("a"), input("b"), gate}}))
-	if err != nil {
-		r.t.Fatal(err)
-	}
-	meta := &judge.Metadata{View: r.facts.View, Graph: g, Flows: make([]judge.StreamProgress, len(g.Streams))}
-	for i := range meta.Flows {
-		meta.Flows[i].ID = uint64(i)
-	}
-	return meetingInputs{noProgram{rig: r, meta: meta}}
+	return meetingInputs{r.deploy(input("a"), input("b"), gate)}
 }
 
 // formerMessages is how many each input has had before its replay.
@@ -73,8 +63,7 @@ func replayThroughElections(r *rig, count int, leave func(*session)) (feeds []re
 		if len(r.unsaved) == 0 {
 			continue
 		}
-		reader := wire.NewReader(r.unsaved[0].Record[1:])
-		step, _ := record.ReadBrokerStep(&reader)
+		step := r.nextStep()
 		r.commit()
 		for _, feed := range step.Feeds {
 			program.meta.Flows[feed.Inbox].Head += uint64(feed.Count)
