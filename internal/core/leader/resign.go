@@ -82,11 +82,13 @@ func (l *Leader) wedged() bool {
 }
 
 // withholdsBlobs reports whether this disk has stalled on blobs that no majority in reach can save without it.
-// Another leader may reach more holders.
+// Another leader may reach more holders. A blind one is no help, since it is supplied from this disk.
 func (l *Leader) withholdsBlobs() bool {
 	m := l.member
 	since, waits := m.Blobs.Waiting()
-	other := func(replicaID uint64) bool { return replicaID != m.Replica.ReplicaID() && l.peers.Ready(replicaID) }
+	other := func(replicaID uint64) bool {
+		return replicaID != m.Replica.ReplicaID() && l.peers.Ready(replicaID) && !l.saved.View.Blinded(replicaID)
+	}
 	return waits && len(l.saved.Reserved) > 0 && len(l.saved.View.Holders.Voters) > 1 && !l.saved.View.Holders.Majority(other) &&
 		m.Due(max(since, l.electedAt)+timing.StallTime)
 }
