@@ -70,10 +70,22 @@ There are two costs. Under `holders one`, an image of the holder no longer stops
 
 Ten stories with a blind holder were then played with 120 seeds each. Only seeds 71, 75 and 88 of `lone-server-dies-at-night` failed, as they do without these rules: that story waits in vain for a base, which we have not traced. The search of all states was not repeated with these rules.
 
-## What is left
+## As a go-between
 
-Promise 4 holds if hosts reach each other through one member, and a readable holder was such a member. A blind one passes nothing on, so of two hosts that reach only it, one is left out of the plan.
-A tunnel that its two ends seal would mend that. The simulator's checker does not count on a blind go-between meanwhile, and `TestABlindHolderJoinsTwoHostsThatCannotReachEachOther` is marked to fail.
+Promise 4 holds if hosts reach each other through one member, and a readable holder was such a member. A blind one at first passed nothing on, so of two hosts that reached only it, one was left out of the plan.
+Now the two ends seal such a [tunnel](tunnels.md) (`seal.Channel`), and any go-between at home is tried first. The simulator's checker counts on a blind go-between again.
+
+| Option | Verdict |
+|---|---|
+| The log's key (argued) | Only a leader draws one, and two hosts may need the tunnel in order to elect it. A recorded session could also be played again. |
+| HPKE to the peer's key (argued) | A removed member knows the pass, and could open a tunnel in any name. A key that is stolen later opens what was recorded, passwords included. |
+| TLS (argued) | It needs one ordered stream and a goroutine. A tunnel has three lanes that overtake each other, and runs in the simulator. |
+| **Noise KK, on the keys that members already have in the view** | Chosen. The far end spoke first anyway, so the handshake adds no trip. Its answer begins each lane, so no lane waits for another. |
+
+The holder learns the sizes and times of what passes. A member that has yet to record its key gets no such tunnel. The cost in processor time has not been measured.
+
+`TestABlindHolderJoinsTwoHostsThatCannotReachEachOther` was marked to fail. The tunnel's own tests lose, repeat and damage messages, and try a wrong key at each end, and `TestTwoHostsAtHomeReachEachOtherThroughTheBlindHolder` runs real hosts.
+Of 1,086 seeds in eleven stories with a remote holder, one failed, by [an older fault](bugs/blind-holder-behind-a-stalled-disk.md).
 
 ## Evidence
 

@@ -36,6 +36,21 @@ func TestARemoteHolderTakesAHomeThroughADeathAndAPowerCut(t *testing.T) {
 	ReceiveSums(t, server.Dir, 1, 6)
 }
 
+func TestTwoHostsAtHomeReachEachOtherThroughTheBlindHolder(t *testing.T) {
+	testkit.Long(t)
+	testkit.Long(t)
+	server, pi, _ := WithRemote(t)
+	server.Do("offer", "--drop", "sensor")
+	pi.Do("offer", "--drop", "display")
+	pi.Impose("cut", []string{"server"})
+	pi.Impose("deaf", []string{"server"})
+	pi.Await("a way through the co-op", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Name == "server" && m.Up && m.Via == "coop" })
+	})
+	SendNumbers(t, pi.Dir, 4, 6)
+	ReceiveSums(t, server.Dir, 1, 6)
+}
+
 func TestAHomeWithARemoteHolderWorksWithoutItsUplink(t *testing.T) {
 	testkit.Long(t)
 	server, pi, coop := WithRemote(t)

@@ -3,8 +3,9 @@
 // A leader draws a [Key], which exists only in its memory, and gives the blind holder an [Envelope] that
 // wraps the key to an [Audience]. A [Ring] opens envelopes, and then whatever their keys have sealed.
 // A blob outlives every key, so its name and its key derive from its hash and the Body's [Secret].
+// What two members send each other through the blind holder goes in a [Channel].
 //
-// The primitives are HPKE for members, age for backup keys, HKDF, and XChaCha20-Poly1305.
+// The primitives are HPKE for members, age for backup keys, Noise for channels, HKDF, and XChaCha20-Poly1305.
 // Every nonce under a Key is random, so none depends on a counter that a restart or an image could set back.
 //
 // The caller's duties:

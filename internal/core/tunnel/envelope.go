@@ -14,6 +14,7 @@ const (
 	opMoved // the last in its lane: the rest goes directly
 	opClose
 	opAfresh // first on a direct session: its sender has ended the tunnel, and hands nothing over
+	opCall   // opOpen for a sealed tunnel, with the start of its handshake
 )
 
 // An envelope goes outward from an end to the go-between, and inward from there.
@@ -33,10 +34,9 @@ type envelope struct {
 	payload []byte
 }
 
+func (e envelope) opens() bool { return e.op == opOpen || e.op == opCall }
+
 func (r *Router) post(to *path, e envelope) {
-	if e.tunnel != 0 && !e.inward && e.op != opClose && e.op != opAfresh && r.blind(to.key) {
-		return // It has only just been made blind, and the next Poll closes this tunnel.
-	}
 	if to.direct && !r.member.Stopped {
 		head := wire.AppendBool(wire.AppendUints(make([]byte, 0, 24+len(e.payload)), msg.KindTunnel, e.op), e.inward)
 		r.Env.Send(to.key, append(wire.AppendUints(head, uint64(e.peer), e.tunnel, uint64(e.lane)), e.payload...), e.lane)

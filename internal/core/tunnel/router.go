@@ -2,6 +2,7 @@
 //
 // Two members without a direct session use a tunnel through a third. It ends when either leg does, so
 // it keeps the guarantees of a session: between Up and Down each lane is in order, and has no gaps.
+// One through a blind holder is sealed by its two ends.
 // A tunnel vouches for nothing but the sender's membership. Its two ends judge each other's disks as ever.
 package tunnel
 
@@ -91,7 +92,7 @@ func (r *Router) idOf(p *path) view.MemberID {
 	return 0
 }
 
-// blind reports whether a member may be the end of a tunnel, but never its middle, where it could read what passes.
+// blind reports whether a member may be the middle only of a sealed tunnel.
 func (r *Router) blind(key ident.Key) bool {
 	member := r.member.View().MemberByKey(key)
 	return member != nil && member.Blind
@@ -113,7 +114,7 @@ func (r *Router) Send(to ident.Key, message []byte, lane wire.Lane) {
 		if lane == wire.Control { // a handover marks the end of each lane, and this one keeps no place
 			lane = wire.Ordinary
 		}
-		r.post(p.tunnel.via, envelope{opData, outward, p.tunnel.peer, p.tunnel.id, lane, message})
+		r.pass(p.tunnel, opData, lane, message)
 	} else {
 		r.Env.Send(to, message, lane)
 	}
@@ -233,20 +234,21 @@ func (r *Router) reached(at time.Duration) bool {
 
 func (r *Router) dropStrangers() {
 	for _, p := range r.paths {
-		if p.tunnel != nil && (r.idOf(p) == 0 || r.idOf(p.tunnel.via) == 0 || r.blind(p.tunnel.via.key)) {
+		if p.tunnel != nil && (r.idOf(p) == 0 || r.idOf(p.tunnel.via) == 0 || r.exposed(p.tunnel)) {
 			r.closeTunnel(p)
 		}
-		if r.idOf(p) == 0 || r.blind(r.member.Key) {
+		if r.idOf(p) == 0 {
 			r.breakCircuits(p)
 		}
 	}
+	r.breakCircuitsIf(r.laysOpen)
 	r.paths = slices.DeleteFunc(r.paths, func(p *path) bool { return !p.direct && r.idOf(p) == 0 })
 }
 
 func (r *Router) advertise() {
 	var all []view.MemberID
 	for _, p := range r.paths {
-		if id := r.idOf(p); p.direct && id != 0 && !r.blind(r.member.Key) {
+		if id := r.idOf(p); p.direct && id != 0 {
 			all = append(all, id)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -18,6 +19,8 @@ type tunnel struct {
 	id   uint64
 	via  *path
 	peer view.MemberID
+	// channel is set if the tunnel is sealed.
+	channel *seal.Channel
 	// The id is a challenge only for the end that drew it.
 	opening peers.Opening
 	// up is set once the owner has been told. The end that asked waits for the other to speak, and
@@ -28,35 +31,91 @@ type tunnel struct {
 	held                   [][]byte
 }
 
-// seek asks for a tunnel to a member that is out of direct reach. Each failure tries the next neighbour.
+// seek asks for a tunnel to a member that is out of direct reach. Each failure tries the next neighbour, and a blind one comes last.
 func (r *Router) seek(p *path, id view.MemberID) {
 	if p.direct || p.tunnel != nil {
 		return
 	}
-	vias := slices.DeleteFunc(slices.Clone(r.paths), func(via *path) bool { return !slices.Contains(via.reaches, id) || r.idOf(via) == 0 || r.blind(via.key) })
-	if len(vias) > 0 && r.reached(p.retryAt) {
-		nonce := r.Random() | 1
-		p.tunnel = &tunnel{id: nonce, opening: peers.Opening{Ours: nonce}, via: vias[p.failures%len(vias)], peer: id, openedAt: r.Now(), waitingSince: r.Now()}
-		r.post(p.tunnel.via, envelope{op: opOpen, peer: id, tunnel: nonce})
+	vias := slices.DeleteFunc(slices.Clone(r.paths), func(via *path) bool { return !slices.Contains(via.reaches, id) || r.idOf(via) == 0 })
+	if at := slices.IndexFunc(vias, func(via *path) bool { return r.blind(via.key) }); at >= 0 {
+		vias = slices.Concat(vias[:at], vias[at+1:], vias[at:at+1])
 	}
+	if len(vias) == 0 || !r.reached(p.retryAt) {
+		return
+	}
+	nonce := r.Random() | 1
+	t := &tunnel{id: nonce, opening: peers.Opening{Ours: nonce}, via: vias[p.failures%len(vias)], peer: id, openedAt: r.Now(), waitingSince: r.Now()}
+	opening, err := envelope{op: opOpen, peer: id, tunnel: nonce}, error(nil)
+	if p.tunnel = t; r.blind(t.via.key) {
+		opening.op = opCall
+		t.channel, opening.payload, err = r.endsOf(t).Call()
+	}
+	if err != nil { // The peer has yet to give its key.
+		r.endTunnel(p)
+		return
+	}
+	r.post(t.via, opening)
+}
+
+func (r *Router) endsOf(t *tunnel) seal.Ends {
+	v := r.member.View()
+	return seal.Ends{Body: v.Body, Session: t.id, Own: r.member.Opener, Peer: v.Member(t.peer).SealKey, Random: r.Random}
+}
+
+// exposed reports whether a tunnel would show a blind holder what passes.
+func (r *Router) exposed(t *tunnel) bool { return t.channel == nil && r.blind(t.via.key) }
+
+// pass sends the far end the next of a lane.
+func (r *Router) pass(t *tunnel, op uint64, lane wire.Lane, payload []byte) {
+	if r.exposed(t) {
+		return // Its go-between has only just been made blind, and the next Poll closes it.
+	}
+	if t.channel != nil {
+		payload = t.channel.Seal(lane, byte(op), payload)
+	}
+	r.post(t.via, envelope{op, outward, t.peer, t.id, lane, payload})
+}
+
+// accept takes a tunnel that a peer opens, in place of any other, and reports whether it could.
+func (r *Router) accept(p, via *path, e envelope) bool {
+	t := &tunnel{id: e.tunnel, opening: peers.Opening{Theirs: e.tunnel}, via: via, peer: e.peer, openedAt: r.Now()}
+	var err error
+	if e.op == opCall {
+		t.channel, err = r.endsOf(t).Answer(e.payload)
+	}
+	if err != nil || r.exposed(t) {
+		return false
+	}
+	r.closeTunnel(p)
+	p.tunnel = t
+	return true
+}
+
+// unseal opens what comes in a sealed tunnel, and reports whether it is the next that the far end has sent.
+func (t *tunnel) unseal(e *envelope) bool {
+	if t.channel == nil || e.opens() {
+		return true
+	}
+	var err error
+	e.payload, err = t.channel.Open(e.lane, byte(e.op), e.payload)
+	return err == nil
 }
 
 // take handles an envelope for this end, and reports whether it belongs to a tunnel.
 func (r *Router) take(via *path, e envelope) bool {
 	p := r.pathTo(e.peer)
-	if p == nil || p == via || r.idOf(via) == 0 || r.blind(via.key) {
+	if p == nil || p == via || r.idOf(via) == 0 || e.opens() && !r.accept(p, via, e) {
 		return false
-	}
-	if e.op == opOpen {
-		r.closeTunnel(p)
-		p.tunnel = &tunnel{id: e.tunnel, opening: peers.Opening{Theirs: e.tunnel}, via: via, peer: e.peer, openedAt: r.Now()}
 	}
 	t := p.tunnel
 	switch {
-	case t == nil || t.id != e.tunnel || t.via != via:
+	case t == nil || t.id != e.tunnel || t.via != via || r.exposed(t):
 		return false
 	case e.op == opClose:
 		r.endTunnel(p)
+		return true
+	case !t.unseal(&e):
+		r.closeTunnel(p)
 		return true
 	case !t.up && !p.direct:
 		r.raise(p)
@@ -79,7 +138,7 @@ func (r *Router) beginHandover(p *path) {
 	t := p.tunnel
 	t.waitingSince = r.Now()
 	for lane := range wire.Lanes {
-		r.post(t.via, envelope{op: opMoved, peer: t.peer, tunnel: t.id, lane: lane})
+		r.pass(t, opMoved, lane, nil)
 	}
 	r.finishHandover(p)
 }

@@ -1,13 +1,16 @@
 package tunnel
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
@@ -40,12 +43,17 @@ type node struct {
 	theirs   [size][wire.Lanes]uint64
 }
 
+var openers = [size]seal.Opener{seal.OpenerOf([]byte{0}), seal.OpenerOf([]byte{1}), seal.OpenerOf([]byte{2}), seal.OpenerOf([]byte{3})}
+
+// private ends every message that a node sends.
+const private = "the door is open"
+
 func key(i int) ident.Key { return ident.Key{byte(i)} }
 
 func viewOf(members ...int) *view.View {
 	v := &view.View{}
 	for _, i := range members {
-		v.Members = append(v.Members, view.Member{ID: view.MemberID(i + 1), Key: key(i)})
+		v.Members = append(v.Members, view.Member{ID: view.MemberID(i + 1), Key: key(i), SealKey: openers[i].Reader()})
 	}
 	return v
 }
@@ -53,7 +61,7 @@ func viewOf(members ...int) *view.View {
 func newNetwork(t *testing.T, seed uint64) *network {
 	w := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), env: &coretest.Env{}}
 	for i := range w.nodes {
-		n := &node{Env: w.env, network: w, index: i, member: &local.Facts{Key: key(i), Self: view.Host{Member: view.MemberID(i + 1), Boot: 1}}}
+		n := &node{Env: w.env, network: w, index: i, member: &local.Facts{Key: key(i), Opener: openers[i], Self: view.Host{Member: view.MemberID(i + 1), Boot: 1}}}
 		n.member.SetView(viewOf(0, 1, 2, 3))
 		n.router, w.nodes[i] = New(n.member, n, n), n
 	}
@@ -63,9 +71,17 @@ func newNetwork(t *testing.T, seed uint64) *network {
 func (n *node) Random() uint64 { return n.random.Uint64() }
 
 func (n *node) Send(to ident.Key, message []byte, lane wire.Lane) {
+	if n.router.blind(to) && passesThrough(message) && bytes.Contains(message, []byte(private)) {
+		n.t.Fatalf("%d shows the blind holder what it has for another", n.index)
+	}
 	if n.linked[n.index][to[0]] {
 		n.lanes[n.index][to[0]][lane] = append(n.lanes[n.index][to[0]][lane], message)
 	}
+}
+
+// passesThrough reports whether a message has data on its way to a go-between.
+func passesThrough(message []byte) bool {
+	return bytes.HasPrefix(message, []byte{msg.KindTunnel, opData, 0})
 }
 
 func (n *node) Up(peer ident.Key, _ peers.Opening) {
@@ -106,6 +122,11 @@ func (w *network) link(a, b int, linked bool) {
 	}
 }
 
+func (n *node) send(to int, lane wire.Lane) {
+	n.sent[to][lane]++
+	n.router.Send(key(to), append(wire.AppendUints([]byte{0}, n.sessions[to], uint64(lane), n.sent[to][lane]), private...), lane)
+}
+
 // run has random pairs send, and random lanes move, for this many milliseconds.
 func (w *network) run(millis int) {
 	pick := func() (int, int, wire.Lane) {
@@ -114,9 +135,7 @@ func (w *network) run(millis int) {
 	for range millis {
 		w.env.Clock += time.Millisecond
 		if a, b, lane := pick(); w.nodes[a].up[b] {
-			n := w.nodes[a]
-			n.sent[b][lane]++
-			n.router.Send(key(b), wire.AppendUints([]byte{0}, n.sessions[b], uint64(lane), n.sent[b][lane]), lane)
+			w.nodes[a].send(b, lane)
 		}
 		for range 8 {
 			if a, b, lane := pick(); len(w.lanes[a][b][lane]) > 0 {
@@ -132,6 +151,15 @@ func (w *network) run(millis int) {
 	}
 }
 
+// makeBlind has these nodes hear that node 0 is blind.
+func (w *network) makeBlind(knowing ...int) {
+	for _, i := range knowing {
+		v := viewOf(0, 1, 2, 3)
+		v.Members[0].Blind = true
+		w.nodes[i].member.SetView(v)
+	}
+}
+
 func (w *network) star(hub int) {
 	for i := range size {
 		w.link(hub, i, true)
@@ -143,6 +171,9 @@ func TestSessionsKeepTheirOrderAndFollowWhoCanReachWhom(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newNetwork(t, seed)
 		for range 60 {
+			if seed%2 == 1 {
+				w.makeBlind(w.random.IntN(size))
+			}
 			w.link(w.random.IntN(size), w.random.IntN(size), w.random.IntN(2) == 0)
 			w.run(w.random.IntN(150))
 		}
@@ -164,6 +195,9 @@ func TestSessionsKeepTheirOrderAndFollowWhoCanReachWhom(t *testing.T) {
 func TestADirectSessionTakesOverWithoutABreak(t *testing.T) {
 	for seed := range uint64(50) {
 		w := newNetwork(t, seed)
+		if seed%2 == 1 {
+			w.makeBlind(0, 1, 2, 3)
+		}
 		w.star(0)
 		if via, tunnelled := w.nodes[1].router.Via(key(2)); !tunnelled || via != key(0) {
 			t.Fatalf("seed %d: no tunnel", seed)
@@ -185,6 +219,46 @@ func TestARemovedMemberHasNoTunnel(t *testing.T) {
 		w.run(3000)
 		if w.nodes[1].up[3] || !w.nodes[1].up[2] {
 			t.Errorf("with node %d knowing of the removal, node 1 has these up: %v", knows, w.nodes[1].up)
+		}
+	}
+}
+
+func TestASealedTunnelEndsAtAMessageThatIsOutOfPlace(t *testing.T) {
+	for name, spoil := range map[string]func(a, b []byte) [][]byte{
+		"lost":     func(_, b []byte) [][]byte { return [][]byte{b} },
+		"repeated": func(a, _ []byte) [][]byte { return [][]byte{a, a} },
+		"damaged":  func(a, _ []byte) [][]byte { a[len(a)-1]++; return [][]byte{a} },
+	} {
+		w := newNetwork(t, 1)
+		w.makeBlind(0, 1, 2, 3)
+		w.star(0)
+		from, to, first, second := w.nodes[1], w.nodes[2], &w.lanes[1][0][wire.Pages], &w.lanes[0][2][wire.Pages]
+		for range 2 {
+			from.send(2, wire.Pages)
+		}
+		for _, message := range *first {
+			w.nodes[0].router.Receive(key(1), message)
+		}
+		last := len(*second) - 2
+		for _, message := range append((*second)[:last:last], spoil((*second)[last], (*second)[last+1])...) {
+			to.router.Receive(key(0), message)
+		}
+		if *first, *second = nil, nil; to.up[1] {
+			t.Errorf("the session has outlasted a message that was %s", name)
+		}
+		if w.run(2000); !to.up[1] || !from.up[2] {
+			t.Errorf("no new session follows a message that was %s", name)
+		}
+	}
+}
+
+func TestASealedTunnelJoinsOnlyTheOwnersOfBothKeys(t *testing.T) {
+	for _, stranger := range []int{1, 2} {
+		w := newNetwork(t, 1)
+		w.makeBlind(0, 1, 2, 3)
+		w.nodes[stranger].member.Opener = seal.OpenerOf([]byte("another"))
+		if w.star(0); w.nodes[1].sessions[2]+w.nodes[2].sessions[1] > 0 || !w.nodes[3].up[3-stranger] {
+			t.Errorf("with another key at node %d, these are up: %v, %v and %v", stranger, w.nodes[1].up, w.nodes[2].up, w.nodes[3].up)
 		}
 	}
 }

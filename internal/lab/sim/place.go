@@ -89,9 +89,6 @@ func (w *world) inReach(a, b *machine) bool {
 		return direct
 	}
 	return slices.ContainsFunc(w.fit(), func(via *machine) bool {
-		// Promise 4 counts a blind holder too. That it passes nothing on is a known issue, which has a marked test.
-		member := w.newest.MemberByKey(via.key)
-		blind := member != nil && member.Blind
-		return !via.retiring && !blind && w.linked(a, via) && w.linked(via, b)
+		return !via.retiring && w.linked(a, via) && w.linked(via, b)
 	})
 }
