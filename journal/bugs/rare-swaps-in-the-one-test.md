@@ -64,6 +64,7 @@ Each of the first twelve has a test that failed before, in `runner/places_test.g
 | 3044103 | An outage moves the time of a deploy, though no input came before it. |
 | 3085830 | A source that shares a connection with one of a `"pass"` join's goes on with it. |
 | 3104458 | A spaced value is born when its timer was due, though that shares the place of a value that has passed a join. |
+| 3159938 | A join may have moved a value that is ahead to a later turn, and a timer that it pushes follows it there. |
 | 3124630 | The run ended while the subscriber was still being sent the last 408 of 15,420 messages. It now goes on as long as any arrive. |
 
 3063417 failed on one build only, and passed with the later fixes before we had found its cause.
@@ -73,7 +74,7 @@ Every clock or device whose paths meet anywhere could be waited for. One dead se
 A timer that has been passed could take the place of its return without the saved fact. Any lost host's timers would then follow later ones.
 
 **Wrong guesses.** At first everything waited for a start value (`49db7252`). That stopped a gate whose variable no host can run, which must use the start that the deploy gives it, and `TestAGateDoesNotRaceItsVariableOnAFirstDeploy` hung.
-We thought that two start values must not share a turn behind a join, but each keeps its paths' order there. And the first timer that took the place of its return made the next one be born at that time.
+We thought that two start values must not share a turn behind a join, but each keeps its paths' order there. And the first timer that took the place of its return made the next one be born at that time. Our first repair left out a timer that such a call sets, as a `delay` does, and seed 3155781 showed that after a clean run of 10,000.
 
 **Cost.** A gate now waits for more, as [the manual](../../docs/order.md#while-a-component-does-not-run) says. A value that is ahead takes no chain, and a moved one has up to two more bytes. None of this has been timed.
 

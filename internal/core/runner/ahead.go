@@ -27,12 +27,17 @@ func (u *unit) placeAhead(t *timer, due record.Origin, last, next *record.Origin
 		due.Tie = uint64(u.index)<<32 | u.countEmitted()&math.MaxUint32
 	}
 	// Later ones have passed it while it stood still. It follows them from here on, or it would do so on some paths only.
-	late := record.Origin{Time: max(u.passed, u.runner.Returned.At), Seq: record.TimerSeq, Tie: t.overdueTie()}
+	late := record.Origin{Time: max(u.passed, u.runner.Returned.At), Seq: record.TimerSeq, Tie: passedTie | t.overdueTie()}
 	if t.order < u.passed && late.Compare(&due) > 0 {
 		due = late
 	}
 	return due.Ahead(turn.Turn())
 }
+
+// passedTie marks a timer that is ahead with a later place than its own.
+const passedTie = 1 << 63
+
+func wasPassed(origin *record.Origin) bool { return origin.IsAhead() && origin.Due().Tie >= passedTie }
 
 // placeBehind moves the origin of a timer that a step of the time has put in front of what other components had already taken.
 func (u *unit) placeBehind(t *timer, origin record.Origin) record.Origin {

@@ -101,7 +101,7 @@ func (c *call) SetTimer(name string, at time.Time) {
 		refuse("the names of the component's timers are at the limit of %d MiB", maxTimerBytes>>20)
 	}
 	if t, due := c.unit.timer(name), unixNano(at); !t.set || t.asked != due {
-		c.setTimer(t, setting{due: due, order: c.orderOf(due), set: true, overdue: due <= c.now, late: c.starts(due)})
+		c.setTimer(t, setting{due: due, order: c.orderOf(due), set: true, late: c.starts(due)})
 	}
 }
 

@@ -56,6 +56,24 @@ func TestATimerThatReturnsGoesAheadBehindThoseThatPassedIt(t *testing.T) {
 	o.shows("out", "1 -1 2 -2 0 0 10 -10 20 -20")
 }
 
+func TestTheValuesOfADelayThatWasPassedKeepTheirAges(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; delay "it" {; from = door; for = "10s";};
+		watchdog "dog" {; from = it; for = "20s";}; map "quiet" {; from = dog; to = 0;}; output "out" { from = [it, quiet] }`+actOnIt)
+	o.lasting = true
+	start := o.now
+	o.tellLater("door", "1")
+	o.live(o.now + int64(2*time.Second))
+	o.tellLater("door", "2")
+	door, it := o.positions([]string{"door"})[0], o.positions([]string{"it"})[0]
+	o.pause(door, it)
+	o.tellLater("door", "3")
+	o.live(o.now + int64(25*time.Second))
+	o.pause(door)
+	o.live(o.now + int64(time.Second))
+	o.bornAt(start, 10, 12)
+}
+
 func TestATimerThatAValuePushesKeepsItsTime(t *testing.T) {
 	t.Parallel()
 	o := newOwner(t, `input "a" { type = int }; input "b" { type = int }; input "c" { type = int }; input "d" { type = int };

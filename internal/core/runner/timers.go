@@ -38,8 +38,7 @@ type timer struct {
 type setting struct {
 	// order is due as the Time of an origin.
 	due, order int64
-	// overdue is set if the call that set it, in this epoch, was past that time.
-	set, overdue bool
+	set        bool
 	// late is that of its call.
 	late record.Lateness
 }
@@ -143,8 +142,8 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	ended, late := origin.Noted(u.runner.Plan.Epoch), t.lateness()
-	if last.IsAhead() && !t.overdue { // That call may have a later place than its time.
-		ended = view.Noted{At: t.order, Epoch: u.runner.Plan.Epoch}
+	if r := u.runner; wasPassed(last) { // Only its birth tells that call's own time.
+		ended = view.Noted{At: max(t.order, r.Clock.Corrected(last.Birth.At, last.Birth.Epoch)), Epoch: r.Plan.Epoch}
 	}
 	origin = u.placeBehind(t, u.placeAhead(t, origin, last, next)).Dated(&u.runner.Clock)
 	origin.Lower(*next)

@@ -47,9 +47,18 @@ func (j *Judge) noteReturn(made *call, at int64) {
 	}
 }
 
-// isAheadOfTurn reports whether a value stems from a timer that went ahead of the very same turn.
+// isAheadOfTurn reports whether a value stems from a timer that went ahead of the same turn, or of an earlier one that a join was past.
 func (j *Judge) isAheadOfTurn(v *value, turn *lead) bool {
-	return v.from != nil && v.from.ahead != nil && j.shareATurn(&call{placed: v.from.ahead.placed}, &call{placed: turn.placed})
+	if v.from == nil || v.from.ahead == nil {
+		return false
+	}
+	order := new(v.from.ahead.at(j.clock)).Compare(new(turn.at(j.clock)))
+	wasPast := func(made *call) bool { // It had taken something from that turn on.
+		return slices.ContainsFunc(j.parts[made.component].calls[:made.number], func(before *call) bool {
+			return before.ahead != v.from.ahead && before.at(j.clock).Time >= v.from.ahead.at(j.clock).Time
+		})
+	}
+	return order == 0 || order < 0 && slices.ContainsFunc(j.ancestry(v.from), func(made *call) bool { return made.ahead == v.from.ahead && wasPast(made) })
 }
 
 // maySkip reports whether the manual's table lets a timer go on while something is stuck at a stopped component in front of it.
