@@ -164,28 +164,42 @@ func TestACallGetsItsFailureThoughItsInputWasRenamedToo(t *testing.T) {
 	failAcross(t, pricing("booking", "second", `renamed_from = "order"`, `renamed_from = "first"`))
 }
 
-func TestARepeatedCallGetsItsFailureAfterSeveralRenames(t *testing.T) {
+func TestARepeatedCallGetsAnUnseenFailureAfterSeveralRenames(t *testing.T) {
 	t.Parallel()
-	callThroughRenames(t, 3, "30s")
+	callThroughRenames(t, 3, "30s", false)
+}
+
+func TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas(t *testing.T) {
+	t.Parallel()
+	callThroughRenames(t, 21, "5s", true)
 }
 
 // See journal/bugs/call-misses-renamed-failure.md.
-func TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas(t *testing.T) {
+func TestARepeatedCallGetsAnUnseenFailureUnderANameThatNoKeptProgramHas(t *testing.T) {
 	NeedCurl(t)
 	if t.Parallel(); !known.Bug(t, "renames the call gave 504") {
-		callThroughRenames(t, 21, "5s")
+		callThroughRenames(t, 21, "5s", false)
 	}
 }
 
-func callThroughRenames(t *testing.T, renames int, timeout string) {
+// callThroughRenames has a call fail after its first try has given up. With always, it is repeated under each name, and otherwise under the last.
+func callThroughRenames(t *testing.T, renames int, timeout string, always bool) {
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")
-	app, former := Issue(t, d.Dir, "use"), ""
+	app := Issue(t, d.Dir, "use")
+	d.Deploy(pricing("order", "priced0", "", `needs = ["display"]`))
+	if status, _ := app.CurlCallWithin("1ms", "a", 0); status != 504 {
+		t.Fatalf("the first try gave %d", status)
+	}
+	former := ""
 	for n := range renames + 1 {
 		d.Deploy(pricing("order", fmt.Sprint("priced", n), "", former))
+		Eventually(t, "the failure", func() bool { return d.Traffic().Components[fmt.Sprint("priced", n)].Waiting == 0 })
+		if former = fmt.Sprintf(`renamed_from = "priced%d"`, n); !always && n < renames {
+			continue
+		}
 		if status, _ := app.CurlCallWithin(timeout, "a", 0); status != 422 {
 			t.Fatalf("after %d renames the call gave %d", n, status)
 		}
-		former = fmt.Sprintf(`renamed_from = "priced%d"`, n)
 	}
 }

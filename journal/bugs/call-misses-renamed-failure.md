@@ -9,9 +9,12 @@
 **Fix.** A name that this program lacks is judged by the newest kept program that has it. The first fix looked only at the present program and its `renamed_from`, so a second rename brought the 504 back.
 The second still looked for the input by its name there, and so missed a failure if that was renamed too. The call's id already shows the input, so now it only asks whether the block leads to an answer.
 
-**What is left.** The outcome stays unknown if the name is older than the 20 kept programs. To count every such failure would give 422 for one on a side path, in a call that had been answered.
+From version 6, [the first outcome is stored](repeated-call-changes-outcome.md), and a repeat asks for that before it searches. So a failure that any try has seen outlasts every deploy, and its place in `errors`. That costs each repeat one more commit.
+
+**What is left.** The outcome stays unknown if no try has seen the failure, and its name is older than the 20 kept programs. To count every such failure would give 422 for one on a side path, in a call whose answer nobody had fetched.
+A fix would have each failure record whether its component led to an answer, which was not tried.
 
 **Cost.** Such a failure takes a question for each program that is read, and the desk's other failures wait meanwhile.
 
-**Test.** `TestACallGetsItsFailureAcrossARename`, which failed in both ways, and `TestARepeatedCallGetsItsFailureAfterSeveralRenames`, which failed after the first fix.
-`TestACallGetsItsFailureThoughItsInputWasRenamedToo` failed after the second. `TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas` is marked.
+**Test.** `TestACallGetsItsFailureAcrossARename`, which failed in both ways, and `TestARepeatedCallGetsAnUnseenFailureAfterSeveralRenames`, which failed after the first fix.
+`TestACallGetsItsFailureThoughItsInputWasRenamedToo` failed after the second. `TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas` failed before a repeat asked for the stored outcome, and its twin for an unseen failure is marked.

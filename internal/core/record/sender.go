@@ -45,7 +45,8 @@ type Sender struct {
 	Outcome *CallOutcome `json:"outcome,omitempty" since:"6"`
 }
 
-// Conclude gives a call its outcome, unless it has one. The call is known by its input's first name and its sender's name.
+// Conclude gives a call its outcome, unless it has one. With the zero Outcome it only asks.
+// The call is known by its input's first name and its sender's name.
 type Conclude struct {
 	FirstName string      `json:"first_name" since:"6"`
 	Sender    string      `json:"sender" since:"6"`

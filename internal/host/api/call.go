@@ -153,6 +153,9 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	}
 	fresh := saved.Epoch != 0
 	if !fresh { // An earlier try saved it, so the answer may be there already.
+		if err := storedFailure(r, firstName); err != nil {
+			return nil, err
+		}
 		expected.stop()
 		expected = d.expect(id, true)
 	}

@@ -45,6 +45,22 @@ func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer 
 	return nil, access.WithDoubt(api.Errorf(body.Unavailable, "an earlier try was answered, but this one has not found that answer"), true)
 }
 
+// storedFailure returns what an earlier try was told, if that failed. It outlasts the failure's place in errors, and the program that it arose in.
+func storedFailure(r *Request, firstName string) error {
+	call := record.Conclude{FirstName: firstName, Sender: hookSender(r, firstName).Name}
+	if call.Sender == "" || r.Body.View().Version < record.ConcludeSince {
+		return nil
+	}
+	stored, doubt := access.Submit(r.Context(), r.Body, record.Command{Conclude: &call})
+	switch {
+	case doubt != nil:
+		return access.WithDoubt(doubt, true)
+	case stored.Outcome != nil && stored.Outcome.Failure != "":
+		return api.Errorf(api.Failed, "%s", stored.Outcome.Failure)
+	}
+	return nil
+}
+
 // leavesNoCopy reports whether the value of a call that reaches an output is the only one in the whole program.
 func leavesNoCopy(program *body.Program, output string, starts func(*shape.Component) bool) bool {
 	all := map[int]bool{}
