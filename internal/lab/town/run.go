@@ -114,28 +114,13 @@ func (t *town) steps(ctx context.Context) []step {
 		{"warm-up", func() error { return lab.Sleep(ctx, t.Warmup) }},
 		{"steady", func() error { return lab.Sleep(ctx, t.Duration) }},
 	}
-	// A trial: each street collects just after a loss, and so not during the return, unless the trial says so.
-	trials := []string{"plain", "collect", "unpolled"}
-	collect := func() {
-		for _, street := range slices.Concat(t.servers.profiles, t.boards.profiles) {
-			fmt.Fprintln(street, "collect")
-		}
-	}
-	for i, how := range t.Losses {
+	for _, how := range t.Losses {
 		steps = append(steps, step{string(how), func() error {
 			t.holder.Signal(Signals[how])
 			t.relay.Signal(Signals[how])
-			collect()
 			return lab.Sleep(ctx, t.Away)
 		}}, step{"return", func() error {
-			err := errors.Join(t.relay.Revive(ctx), t.holder.Revive(ctx))
-			switch trials[i%len(trials)] {
-			case "collect":
-				collect()
-			case "unpolled":
-				err = errors.Join(err, lab.Sleep(ctx, 5*time.Second))
-			}
-			return errors.Join(err, t.awaitWhole(ctx))
+			return errors.Join(t.relay.Revive(ctx), t.holder.Revive(ctx), t.awaitWhole(ctx))
 		}}, step{"rest", steps[0].do})
 	}
 	return append(steps, step{"servers die", func() error {

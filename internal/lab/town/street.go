@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
 	"strconv"
 
@@ -35,10 +34,6 @@ func ServeStreet(ctx context.Context, dir string, count int, profiles io.Reader,
 	fmt.Fprintln(ready)
 	go func() {
 		for lines := bufio.NewScanner(profiles); lines.Scan(); {
-			if lines.Text() == "collect" {
-				runtime.GC()
-				continue
-			}
 			pprof.StopCPUProfile()
 			file, err := os.Create(lines.Text())
 			if err = errors.Join(err, pprof.StartCPUProfile(file)); err != nil {
