@@ -110,10 +110,28 @@ With 750 homes, each kind of holder had one run of [the manual's command](../doc
 | The servers die | 0.09; 0.55 | 792 | 2,265 | | 750 |
 | Without them | 0.07; 0.46 | 42 | 155 | | 0 |
 
-Every saved value was delivered in the end, so the missing ones were refused. Memory peaked at 749 KiB a home, of which the relay had 136. The first return is worse than any that a readable holder had in earlier runs, and we have not traced it.
+Every saved value was delivered in the end, so the missing ones were refused. Memory peaked at 749 KiB a home, of which the relay had 136. The first return is worse than any that a readable holder had in earlier runs, and is [traced below](#the-pause-at-a-return).
 The readable holder, at `1a0b75b9`, was stopped after 250 s and gave no report. It took 0.75 cores in the calm, and its returns lasted 104 and 35 s. But the VM's cores waited 32 s for their host in that run, against 1 s, so this is no fair comparison.
 
-The first sweeps found these:
+### The pause at a return
+
+Three cores carry one street of 125 servers and one of boards, which is the density of the large run: `bodylab coop --homes 113 --favoured 1 --size 200 --seed 7102`, with the co-op on one of the three.
+Its two returns paused the crowd for 770 and 780 ms, and bystanders for 611 and 579, while the favoured home's slowest value took 12 ms. We first guessed that sealing a base was the cost, but a profile of a return showed no sealing.
+It showed ordinary work, and handshakes, of which nearly half answered the lab's own questions for `status`. And the servers' collector had run for 1.5 s within the first return, over the heaps of all 125 hosts.
+So a trial build, which is in the history as "Try the co-op's return with and without a collection in the streets", took turns among three kinds of return:
+
+| During the return | Slowest value in the crowd, ms | Among bystanders | In the favoured home |
+|---|---|---|---|
+| The streets collect, and the lab asks | 422, 678, 512 | 383, 696, 405 | 4, 4, 10 |
+| The lab only asks | 157, 91, 137 | 148, 74, 96 | 7, 7, 4 |
+| Neither | 66, 65, 73 | 59, 45, 66 | 2, 7, 4 |
+
+On this slice, then, the pause is the lab's, since no real home shares its collector or is asked five times a second. Nothing in the product was changed for it.
+The slice never paused for 3.3 s, nor made a plan in a return. That a full thread then loses hosts, and so makes more work, is [known from earlier runs](coop-quiet-loss.md), but is not shown for that one.
+
+### The first sweeps
+
+They found these:
 
 - A lost disk has its vote again before its copy has come. If the leader died then, the readable holder led and refilled it. So a holder without any state must fetch, from a base that may not list it.
 - The holder dropped parts of a base while it synced a view, and the leader waited for ever.
