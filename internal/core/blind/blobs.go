@@ -6,21 +6,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/seal"
-	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A sealed blob ends in a checksum of its name and bytes, so that a holder without keys can find damage.
 const sumBytes = sha256.Size
-
-// BlobSecret returns that from which the names and keys of a Body's sealed blobs derive, if it has one.
-func BlobSecret(v *view.View) (seal.Secret, bool) {
-	for i := range v.Members {
-		if secret := v.Members[i].BlobSecret; !secret.IsZero() {
-			return seal.Secret(secret), true
-		}
-	}
-	return seal.Secret{}, false
-}
 
 // BlobName returns the ID that a blob has once it is sealed.
 func BlobName(secret seal.Secret, id blob.ID) blob.ID {

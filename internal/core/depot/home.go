@@ -78,11 +78,20 @@ func (h *Home) Gain(uses []ledger.Use) {
 
 // MayHave reports whether the blind holder is in touch, and has not said that it lacks a blob.
 func (h *Home) MayHave(id blob.ID) bool {
-	if _, drawn := blind.BlobSecret(h.member.View()); !drawn || h.holder.IsZero() {
+	if h.member.View().BlobSecret().IsZero() || h.holder.IsZero() {
 		return false
 	}
 	r := h.rescueOf(id)
 	return r == nil || !r.failed && !h.sealed.Starved(r.name)
+}
+
+// secretOf gives a former secret only for a blob that is known to have it, since a name under that tells a removed member which blob is meant.
+// A member that does not know gets such a blob from a holder at home, once that has rescued it.
+func (h *Home) secretOf(id blob.ID) seal.Secret {
+	if saved := h.member.Saved(); saved != nil && saved.NeedsBlob(id) && !saved.View.BlobSecret().IsZero() {
+		return seal.Secret(saved.BlobSecret(id))
+	}
+	return seal.Secret(h.member.View().BlobSecret())
 }
 
 func (h *Home) rescueOf(id blob.ID) *rescue {
@@ -98,12 +107,11 @@ func (h *Home) Poll() {
 		return
 	}
 	var wanted []blob.ID
-	secret, drawn := blind.BlobSecret(h.member.View())
-	if drawn && !h.holder.IsZero() {
+	if !h.member.View().BlobSecret().IsZero() && !h.holder.IsZero() {
 		wanted = h.member.Blobs.Unserved()
 	}
 	h.rescues = slices.DeleteFunc(h.rescues, func(r *rescue) bool {
-		over := r.secret != secret || !slices.Contains(wanted, r.id)
+		over := r.secret != h.secretOf(r.id) || !slices.Contains(wanted, r.id)
 		if over {
 			r.fetch.Cancel()
 		}
@@ -111,6 +119,7 @@ func (h *Home) Poll() {
 	})
 	for _, id := range wanted {
 		if h.rescueOf(id) == nil {
+			secret := h.secretOf(id)
 			name := blind.BlobName(secret, id)
 			h.rescues = append(h.rescues, &rescue{id: id, name: name, secret: secret, fetch: h.sealed.Fetch(name)})
 		}

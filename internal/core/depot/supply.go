@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -19,9 +20,10 @@ const repairs = 8
 type Supply struct {
 	home *Home
 	speaker
-	// replicaID is set once the listing is whole, and secret once it has been compared with the saved state.
+	// replicaID is set once the listing is whole, and saved once it has been compared with that state, whose newest secret was then this one.
 	replicaID uint64
-	secret    *seal.Secret
+	saved     *ledger.Ledger
+	secret    ident.Hash
 	// files has what the holder has or is to fetch, by name, and known those whose blob is known, by that.
 	files, known map[blob.ID]*file
 	// lacking has the blobs in use that may not be there, the oldest first.
@@ -108,17 +110,22 @@ func (s *Supply) Take(listing uint64, payload []byte) bool {
 	})
 }
 
+// Outdated reports whether the secret has changed, and with it the names of blobs that are known here and were not needed then. The Supply must then end.
+func (s *Supply) Outdated(saved *ledger.Ledger) bool {
+	return s.saved != nil && s.secret != saved.View.BlobSecret()
+}
+
 // Poll moves the blobs along, and returns what a holder at home would have said of its own.
 func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings {
 	m := s.home.member
 	if s.replicaID != 0 && saved.View.Retired(s.replicaID) {
 		s.forget()
 	}
-	if secret, drawn := blind.BlobSecret(saved.View); drawn && s.secret == nil && s.replicaID != 0 {
-		s.secret, s.lacking = &secret, saved.Blobs()
+	if secret := saved.View.BlobSecret(); !secret.IsZero() && s.saved == nil && s.replicaID != 0 {
+		s.saved, s.secret, s.lacking = saved, secret, saved.Blobs()
 		s.recognise(saved)
 	}
-	if s.secret == nil {
+	if s.saved == nil {
 		return s.unlisted(saved)
 	}
 	s.shipping = slices.DeleteFunc(s.shipping, func(f *file) bool { return !s.advance(f, saved) })
@@ -169,7 +176,7 @@ func (s *Supply) recognise(saved *ledger.Ledger) {
 func (s *Supply) fileOf(id blob.ID) *file {
 	f := s.known[id]
 	if f == nil {
-		name := blind.BlobName(*s.secret, id)
+		name := blind.BlobName(seal.Secret(s.saved.BlobSecret(id)), id)
 		if f = s.files[name]; f == nil {
 			f = &file{name: name}
 		}
@@ -235,7 +242,7 @@ func (s *Supply) advance(f *file, saved *ledger.Ledger) bool {
 }
 
 func (s *Supply) offer(f *file, data []byte) {
-	ship, secret := f.shipment, *s.secret
+	ship, secret := f.shipment, seal.Secret(s.saved.BlobSecret(f.id))
 	ship.reading = nil
 	var sealed blob.Blob
 	s.home.owner.Go(func() { sealed = blind.SealBlob(secret, data) }, func() {
@@ -278,7 +285,7 @@ func (s *Supply) drop(f *file) {
 
 // gain follows blobs into use. The leader may never have seen their reservations, if it applied both at once.
 func (s *Supply) gain(uses []ledger.Use) {
-	if s.secret == nil {
+	if s.saved == nil {
 		return
 	}
 	for _, use := range uses {

@@ -138,7 +138,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.SealKey != nil {
 		member.SealKey = update.SealKey
 	}
-	member.BlobSecret = cmp.Or(member.BlobSecret, update.BlobSecret)
+	if !update.BlobSecret.IsZero() && (member.BlobSecret.IsZero() || member.SecretExposed) {
+		member.BlobSecret, member.SecretExposed = update.BlobSecret, false
+	}
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
 	}
@@ -209,6 +211,9 @@ func applyRemove(v *view.View, id view.MemberID) *record.Rejection {
 	v.Former = append(slices.Clone(v.Former[max(0, len(v.Former)+1-view.MaxFormer):]), member.Key)
 	rememberName(v, member)
 	v.Members = slices.DeleteFunc(v.Members, func(m view.Member) bool { return m.ID == id })
+	for i := range v.Members {
+		v.Members[i].SecretExposed = !v.Members[i].BlobSecret.IsZero()
+	}
 	return nil
 }
 

@@ -28,12 +28,11 @@ func (l *Leader) Supply(home *depot.Home, ownMissing msg.Missing) {
 	link := l.servers[i]
 	supply, items := home.Supply(link.Stream), link.shelved
 	link.shelved = nil
-	for _, item := range items {
-		if !supply.Take(item.listing, item.payload) {
-			link.hangUp()
-			home.EndSupply()
-			return
-		}
+	// A new stream brings a new listing.
+	if slices.ContainsFunc(items, func(item shelfItem) bool { return !supply.Take(item.listing, item.payload) }) || supply.Outdated(l.saved) {
+		link.hangUp()
+		home.EndSupply()
+		return
 	}
 	if h := supply.Poll(l.saved, ownMissing); !reflect.DeepEqual(h, link.holdings) {
 		link.takeHoldings(h)
@@ -42,9 +41,10 @@ func (l *Leader) Supply(home *depot.Home, ownMissing msg.Missing) {
 }
 
 // drawBlobSecret gives a blind holder's blobs their secret. That is drawn only now, since a holder that could read has seen all before.
+// After a removal it is drawn again, once the member that has gone can no longer see it.
 func (l *Leader) drawBlobSecret() {
 	for _, member := range l.speculative.View.Members {
-		if member.Blind && member.BlobSecret.IsZero() {
+		if member.Blind && (member.BlobSecret.IsZero() || member.SecretExposed) {
 			secret := ident.Hash(seal.DrawSecret(l.member.Env.Random))
 			l.decide(record.Command{Update: &record.Update{Name: member.Name, BlobSecret: secret}}, nil)
 		}

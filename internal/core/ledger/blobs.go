@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -228,6 +229,40 @@ func (l *Ledger) NeedsBlob(id blob.ID) bool { return l.UsesBlob(id) || l.Reserva
 
 // KeepsBlob reports whether a blob is needed, or has been since the last checkpoint that was written.
 func (l *Ledger) KeepsBlob(id blob.ID) bool { return l.blobs[id] != nil || l.Reservation(id) != 0 }
+
+var secretsFolder = folder{kind: secretKeys}
+
+// keepSecrets follows a change of the view's BlobSecret. The blobs that are needed keep the ones that they have, since a blind holder may be their second disk.
+func (l *Ledger) keepSecrets(former ident.Hash) {
+	kept := map[string][]byte{}
+	for _, pair := range l.all(secretsFolder) {
+		kept[string(pair.Key)] = pair.Value
+		l.keys.put(secretsFolder, pair.Key, nil)
+	}
+	if former.IsZero() || l.View.BlobSecret().IsZero() { // The holder is new, or has gone.
+		return
+	}
+	keep := func(id blob.ID) {
+		secret, has := kept[string(id.Hash[:])]
+		if !has {
+			secret = former[:]
+		}
+		l.keys.put(secretsFolder, id.Hash[:], secret)
+	}
+	for _, use := range l.Blobs() {
+		keep(use.ID)
+	}
+	for _, r := range l.Reserved {
+		keep(r.ID)
+	}
+}
+
+// BlobSecret returns the secret under which a blind holder has a blob, or is to be given it. That never changes while the blob is needed.
+func (l *Ledger) BlobSecret(id blob.ID) ident.Hash {
+	secret := l.View.BlobSecret()
+	copy(secret[:], l.get(secretsFolder, id.Hash[:]))
+	return secret
+}
 
 // UnusedBlobBytes is how much the next checkpoint would let go.
 func (l *Ledger) UnusedBlobBytes() int { return l.unusedBytes }

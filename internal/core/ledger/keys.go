@@ -30,6 +30,7 @@ const (
 	handoverKeys = 'o'
 	traceKeys    = 'w' // by account or flow, then as package trace names them
 	segmentKeys  = 'k'
+	secretKeys   = 'y' // by blob, if that is sealed under a former secret
 	useKeys      = 'n' // by the folder and key that name a blob
 )
 

@@ -83,6 +83,7 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 	defer l.endEntry()
 	time, keepFrom, records := record.ReadEntry(data)
 	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+max(len(data), tidyBytes/tidyEntries)
+	first := l.View
 	for record := range records {
 		before := l.View
 		result, rejection := l.Judge(term, record)
@@ -100,7 +101,9 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 		}
 		each(result, rejection)
 	}
-	l.endConsumedUses()
+	if l.endConsumedUses(); l.View != first && l.View.BlobSecret() != first.BlobSecret() {
+		l.keepSecrets(first.BlobSecret())
+	}
 }
 
 // Remote reports whether this is a remote holder's. That runs nothing, and shares its host's memory with hundreds.

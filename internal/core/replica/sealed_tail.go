@@ -23,8 +23,7 @@ type sealedTail struct {
 	ledger    *ledger.Ledger
 	unwritten int
 	// named has the blobs in use by their sealed names, once all entries are applied.
-	named  map[blob.ID]blob.ID
-	secret seal.Secret
+	named map[blob.ID]blob.ID
 }
 
 func inSealedTail(key []byte) bool {
@@ -57,9 +56,8 @@ func (t *sealedTail) take(key, value []byte) (err error) {
 func (t *sealedTail) takeBlob(encoded, sealed []byte) error {
 	if t.named == nil {
 		t.named = map[blob.ID]blob.ID{}
-		t.secret, _ = blind.BlobSecret(t.ledger.View)
 		for _, use := range t.ledger.Blobs() {
-			t.named[blind.BlobName(t.secret, use.ID)] = use.ID
+			t.named[blind.BlobName(seal.Secret(t.ledger.BlobSecret(use.ID)), use.ID)] = use.ID
 		}
 	}
 	in := wire.NewReader(encoded)
@@ -68,7 +66,7 @@ func (t *sealedTail) takeBlob(encoded, sealed []byte) error {
 	if !used {
 		return nil
 	}
-	data, err := blind.OpenBlob(t.secret, id, sealed)
+	data, err := blind.OpenBlob(seal.Secret(t.ledger.BlobSecret(id)), id, sealed)
 	if err != nil {
 		return err
 	}

@@ -93,6 +93,8 @@ type Member struct {
 	Blind bool `json:"blind,omitempty" since:"6"`
 	// BlobSecret is drawn for a Blind member, which must never see it; see seal.Secret.
 	BlobSecret ident.Hash `json:"blob_secret,omitzero" since:"6"`
+	// SecretExposed is set from the removal of another member, which has that secret, until the leader has drawn the next.
+	SecretExposed bool `json:"secret_exposed,omitempty" since:"6"`
 	// Sleeper marks a member that is expected to be away for hours; ask View.Sleeps. Wakeful marks one that has
 	// ever been cleared of that, so that its battery no longer counts against it.
 	Sleeper bool `json:"sleeper,omitempty"`

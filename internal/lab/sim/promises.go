@@ -90,6 +90,7 @@ func (w *world) describePlan(claim *history.Claim, plan *view.Plan, graph *graph
 func (w *world) advance(view *view.View) {
 	before := w.newest
 	w.newest = view
+	w.noteBlobSecret()
 	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
 	if !slices.Equal(before.Holders.Voters, view.Holders.Voters) || len(before.Needed().Outgoing) != len(view.Needed().Outgoing) {
 		w.reviewHolders()

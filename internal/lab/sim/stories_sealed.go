@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -20,13 +21,26 @@ var sealedStories = []story{
 	{sealedStory + "-heirs", 2, 2, (*world).sealedHeirs},
 }
 
+func (w *world) noteBlobSecret() {
+	if secret := seal.Secret(w.newest.BlobSecret()); secret != (seal.Secret{}) && !slices.Contains(w.blobSecrets, secret) {
+		w.blobSecrets = append(w.blobSecrets, secret)
+	}
+}
+
 // fileOn gives the name that the file of a blob at home has on this machine.
 func (m *machine) fileOn(name string) string {
-	secret, drawn := blind.BlobSecret(m.newest)
-	if member := m.newest.MemberByKey(m.key); member == nil || !member.Blind || !drawn {
-		return name
+	if member := m.newest.MemberByKey(m.key); member != nil && member.Blind {
+		for _, secret := range m.blobSecrets {
+			if file := m.sealedName(secret, name); m.drive.blobs[file].sealed {
+				return file
+			}
+		}
 	}
-	sealed := blind.BlobName(secret, m.blobNamed(name))
+	return name
+}
+
+func (w *world) sealedName(secret seal.Secret, name string) string {
+	sealed := blind.BlobName(secret, w.blobNamed(name))
 	return sealed.Hash.String() + "-" + strconv.Itoa(sealed.Size)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -133,6 +134,8 @@ type world struct {
 	stirs    int
 	draining bool
 	excused  excuse
+	// blobSecrets has each that the Body has had for a blind holder, the newest last.
+	blobSecrets []seal.Secret
 }
 
 // habits are drawn once for each run, so that runs differ in kind and not only in detail.
