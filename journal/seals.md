@@ -43,22 +43,29 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 
 ## What it does not hide
 
-- A removed member keeps the secret. Together with the holder, it can confirm a guess at a whole large value. It also knows the others' passes, so the two could forge an envelope. So could a holder that was once readable.
-  That is an open bug, since a removal could renew the secret and the passes. `TestARemovedMemberLacksTheSecretOfLaterLargeValues` is marked to fail.
+- A removed member knows the others' passes, so together with the holder it can forge an envelope, and with that entries or a view. So could a holder that was once readable.
+  That is an open bug, and `TestARemovedMemberCannotSealAViewForTheBlindHolderToPassOn` is marked to fail. The two can also confirm a guess at a large value from before the removal, which that member could read anyway.
 - A backup key has no pass. Like any file of `age`, a copy that opens with one does not prove who made it, and the holder could hand over an older one.
 - The holder sees each blob's size, which blobs are equal, and about when each goes out of use.
 - A converted holder deletes its readable rows and files, but the store's log and tables are shared among all its Bodies, and keep dead bytes until they are reused. Its operator could have copied them at any time, so nothing was built to scrub them. Deleting the host's `data/` does it.
 
-### What a renewal needs
+### After a removal
 
-These were argued from the code, and none was built.
+The removal marks the secret for large values as exposed, and the leader draws another. Each replica then stores the former secret beside every blob that is in use or reserved at that entry, so no name changes while its blob is needed.
+A member asks the holder under a former secret only for such a blob. One without a replica knows only the newest, and gets older blobs from a holder at home.
+
+| Design | Verdict |
+|---|---|
+| Draw a new secret, and forget the old | The holder's files are then orphans, and the leader drops them. With that mutant, the test found two saved values on no majority. |
+| Keep the former secrets, seal under the newest, and try each | A holder that denies the newest name is told the one under the removed member's secret. |
+| Record the secret's number with each reservation and use | It would do, but costs every blob in every Body. A list that is made at a removal costs nothing until then, and needs no numbers. |
+
+The passes are not renewed. These designs were only argued:
 
 | Design | What stands in its way |
 |---|---|
-| Draw a new secret, and forget the old | The holder's files are then orphans, and the leader drops them. A value that only the holder and a sleeping laptop have would be on one disk. |
-| Keep the former secrets, seal under the newest, and try each | Nothing records which secret a blob has. A member that fetches one would ask for each name in turn, so a holder that denies the newest is told the name under the removed member's secret. |
-| Record the secret's number with each blob | This would do. The number must be stored with the reservation and each use, and reach a member that holds no replica. |
 | Derive each pass from the count of removals too | A member must still open the base and entries that were sealed before, so the old pass goes on working. It can be refused only after a new base, and never by a member that has slept since before the removal. |
+| Each envelope proves that it knows the secrets, and a member requires the newest that it has | That would do for views and bases. But a new leader sends entries before it has applied the renewal, and a member that had applied it could then never fetch those. It needs a second record, and a leader that waits for its own state. |
 
 ## Evidence
 
