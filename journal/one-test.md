@@ -70,8 +70,10 @@ These runs followed, in this order, each on 16 busy cores. [That entry](bugs/rar
 | From 3100001, stopped early | `610c8459` | 1, the judge's mistake |
 | From 3120001, stopped early | `87ca691c` | 1, the test's mistake |
 | 3140001 to 3150000 | `905124ef` | 0 |
+| 3150001 to 3160000 | `0bfea8ba` | 2, of which one was the judge's mistake |
+| 3160001 to 3170000 | `415fa270` | 0 |
 
-One clean run of 10,000 does not show that no rarer cause is left. Several of those that were found showed only once in all these seeds.
+A clean run of 10,000 does not show that no rarer cause is left, as the run after the first proved. Several of those that were found showed only once in all these seeds.
 
 ## Broken runners
 
