@@ -127,6 +127,7 @@ today's are in [performance](../docs/performance.md).
 | [History](history.md) | It is keyed state that moves to ever larger blocks, and queries read a frozen view of it. |
 | [Traces](traces.md) | Steps carry a note for each call, and every replica joins them into chains that stand alone. |
 | [Apps](apps.md) | A token's names are a field of it, and an event's id is a place in a stream. |
+| [Single sends](single-sends.md) | The Python client waited 40 ms for an acknowledgement. A send still opens a connection. |
 | [Workers](workers.md) | A process answers an inner component's calls, and a call that finds none is postponed. |
 | [The cost of features for devices and apps](feature-costs.md) | Only calls and sequences grew faster than their job. |
 | [The cost of version 5](cost-of-version-5.md) | Its fixes show no cost in CPU time, and a gate waits for a round trip. |

@@ -191,6 +191,7 @@ class Body:
         # HTTP/1.0 has no chunks, so the answer is plain lines.
         head = f"{method} {path} HTTP/1.0\r\nHost: {addr}\r\nAuthorization: Bearer {self.token}\r\nContent-Length: {len(content)}\r\n\r\n"
         with contextlib.suppress(OSError, ValueError), context.wrap_socket(socket.create_connection((host.strip("[]"), int(port)), 10)) as sock:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Or the request waits for the handshake's acknowledgement.
             certificate = sock.getpeercert(binary_form=True)
             if certificate and pin_of(certificate) == pin:
                 lines = exchange(sock, head.encode() + content)
