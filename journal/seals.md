@@ -98,4 +98,4 @@ The simulator had recorded members' keys only beside a remote holder, because fo
 | A holder that goes wrong in a Body's first second | The product's, in [two ways](bugs/copy-ends-a-dispute.md) |
 | A host that has handed over | The test's. It took no plan for a second plan, when the host had no work. It now picks hosts that have some. |
 | No forwarded backlog for a replica | The test's. Its reader acknowledged after 5.8 s, and a replica waits for 6 s at most. Readers now acknowledge after 5 s at the latest. |
-| A copy leaves out the backlog | In one seed the holder had replayed a quarter of the backlog, which a thin snapshot sends again, and a save took over the test's 4 s. This is not mended. That test alone still runs without keys, and `TestAThinCopyLeavesOutWhatWasJustReplayed` shows the miss. |
+| A copy leaves out the backlog | In one seed the holder had replayed a quarter of the backlog, which a thin snapshot sends again, and a save took over the test's 4 s. That has [since been mended](segments.md#what-the-follower-had). |

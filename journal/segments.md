@@ -40,7 +40,7 @@ Only the last of these was built. The others were ruled out by argument.
 
 ## What keeps it safe
 
-- **A snapshot takes nothing from a disk.** An acknowledged entry makes a disk a copy of its values, even if it is unapplied. So the offer says where the leader's terms ended, and the follower applies all of its log that is committed before it answers. All that it has had stays in the snapshot, which is refused if the log has grown since.
+- **A snapshot takes nothing from a disk.** An acknowledged entry makes a disk a copy of its values, even if it is unapplied. So the offer says where the leader's terms ended, and the follower applies all of its log that is committed before it answers. It moves all that it has had into the snapshot [itself](#what-the-follower-had), and refuses that if the log has grown since.
   If the missed log is smaller than that snapshot, the leader sends the log after all, and the follower keeps its own rows.
 - **A replica that lacks segments does not lead.** It may have the only log that can win, so it fetches without a leader. Asks and answers say what is committed, since the source may have yet to apply the values, or may have let them go.
 - **Segments are asked for by number,** since each replica cuts its own chunks. Values that a plan has forwarded are asked for under both their names.
@@ -96,9 +96,18 @@ So outputs resume about 2 s sooner, and holders are mostly replaced in time. But
 | The leader chose the log, and sent the snapshot all the same | After a failed snapshot Raft starts from what it knows to match, which in a new term is nothing. It is now told what the follower has applied |
 | A follower took in values that had been read 0.2 s before | It ended its wait with news of commits that was 2 s old. The leader now tells it at once when a forwarded backlog is gone |
 
+## What the follower had
+
+At first that part stayed in the snapshot. A holder that had replayed a quarter of a backlog over a slow link was then sent that quarter again, and a save waited over 4 s for it.
+Now the leader leaves it out too. Once the last page is in, the follower supplies those values from its own state, as it would to another replica, and only then shows the snapshot to Raft. If it cannot, it refuses the snapshot.
+
+A follower that lacks segments itself, or disagrees with the leader, is sent its part as before. The choice between log and snapshot still counts that part, since the follower must write it.
+Leaving the rows in place would spare that write, but the switch of areas is what makes a snapshot atomic. That was only argued.
+
+`TestAThinCopyLeavesOutWhatWasJustReplayed` was marked to fail. Sixty seeds of each story pass, and the checker reports a follower that skips the move in 1 of 30.
+
 ## What is left
 
-- A follower that had part of a backlog is sent that part again, unless the log is smaller. That depends on the backlog when it left, and not on its absence.
 - If the leader is lost just after such a return, and the returned holder has the longest log, the Body waits until that has fetched its segments. Before, it waited as long for that holder's copy.
 - On a host with many Bodies, fetching waits for the drain, for up to 6 s. If the third holder's disk is gone for good, the values have one copy for that much longer.
 - Fetched chunks get their offsets by proportion, so on that replica the size of a partly read backlog is approximate.

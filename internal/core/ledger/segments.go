@@ -87,7 +87,7 @@ func (l *Ledger) MayHaveSegments() bool {
 }
 
 // LeaveOut returns the changes that make a checkpoint, just opened, into a copy without segments, and about how many bytes that saves.
-// The receiver's disk may count as a copy of any value that it has had, so all of those stay in.
+// The receiver's disk may count as a copy of any value that it has had, so all of those stay in unless it supplies them itself.
 func (l *Ledger) LeaveOut(had Heads) (changes []disk.Change, saved int64) {
 	var segments []segment
 	for stream, s := range l.eachStock {

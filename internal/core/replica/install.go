@@ -23,6 +23,8 @@ type incoming struct {
 	ledger  *ledger.Ledger
 	// thinAt is where the log ended when the sender was told what it may leave out.
 	thinAt Position
+	// kept, unless it is nil, says up to where this replica has promised to supply the values.
+	kept ledger.Heads
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
@@ -157,7 +159,13 @@ func (r *Replica) storeChunk(current *incoming, p chunk, answer func(bool, ...by
 		return err
 	}, func() {
 		if r.incoming == current && p.last {
-			r.offerSnapshot(current, copied, answer)
+			r.keepOwn(current, copied, func(kept bool) {
+				if kept {
+					r.offerSnapshot(current, copied, answer)
+				} else {
+					answer(false)
+				}
+			})
 		} else {
 			answer(r.incoming == current)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -16,6 +17,7 @@ import (
 //
 // A disk that has acknowledged an entry counts as a copy of its values, and a snapshot replaces all that the disk has.
 // So the follower first applies all of its log that is committed, and then says how far each stream has come.
+// What it has had is left out too, and it moves that over from its own state before it takes the snapshot.
 
 const (
 	// An offer says where so many terms have ended. A follower from before those gets a whole snapshot.
@@ -80,6 +82,9 @@ func (r *Replica) pollOffer() {
 		own.applied = l.Index
 		if l.Index >= committed && l.Term >= o.terms.Since && r.hasRoomForSegments(o.incoming) {
 			own.heads, o.thinAt = l.Heads(), r.End()
+			if own.keeps = !l.LacksSegments() && r.Dissent().Index == 0; own.keeps {
+				o.kept = own.heads
+			}
 		}
 	}
 	r.unanswered = nil
@@ -89,6 +94,36 @@ func (r *Replica) pollOffer() {
 // hasRoomForSegments is false for a disk that they might not fit on, since its replica could then neither lead nor let another.
 func (r *Replica) hasRoomForSegments(in *incoming) bool {
 	return !r.room.short() && credit.Fits(r.scaled(in.total), r.room.free)
+}
+
+// keepOwn adds to a complete snapshot the values that this replica has had, a chunk in each job, and reports whether it could.
+func (r *Replica) keepOwn(in *incoming, copied *ledger.Ledger, then func(kept bool)) {
+	wants := slices.DeleteFunc(copied.Wants(), func(want ledger.Want) bool { return want.First > in.kept[want.Flow] })
+	if len(wants) == 0 {
+		then(true)
+		return
+	}
+	supplied, room := map[uint64][]record.Chunk{}, r.ChunkBytes
+	for own := r.Ledger(); own != nil && room > 0 && len(wants) > 0; wants = wants[1:] {
+		for _, chunk := range own.Supply(wants[0], room) {
+			supplied[wants[0].Flow], room = append(supplied[wants[0].Flow], chunk), room-chunk.Size()
+		}
+	}
+	filling := copied.BeginFilling(supplied)
+	if filling == nil || r.Err() != nil || r.outgrows(in, r.ChunkBytes-room) {
+		r.incoming = nil
+		then(false)
+		return
+	}
+	in.sources |= r.meta.sources
+	state := r.Storage.State
+	r.enqueue(func() error { return filling.Write(state) }, func() {
+		if copied.EndFilling(filling); r.incoming == in {
+			r.keepOwn(in, copied, then)
+		} else {
+			then(false)
+		}
+	})
 }
 
 // outdates reports whether the log has changed since a snapshot was told what it may leave out.
@@ -105,21 +140,23 @@ type standing struct {
 	applied uint64
 	// heads is nil if it takes no thin snapshot.
 	heads ledger.Heads
+	// keeps says that it will supply the values up to those itself.
+	keeps bool
 }
 
 func (s standing) append(dst []byte) []byte {
-	return s.heads.Append(wire.AppendBool(wire.AppendUints(dst, s.applied), s.heads != nil))
+	return s.heads.Append(wire.AppendBool(wire.AppendBool(wire.AppendUints(dst, s.applied), s.heads != nil), s.keeps))
 }
 
 func readStanding(in *wire.Reader) *standing {
-	applied, takesThin, heads := in.Uint(), in.Bool(), ledger.ReadHeads(in)
+	applied, takesThin, keeps, heads := in.Uint(), in.Bool(), in.Bool(), ledger.ReadHeads(in)
 	switch {
 	case in.Err() != nil:
 		return nil
 	case !takesThin:
 		heads = nil
 	}
-	return &standing{applied, heads}
+	return &standing{applied, heads, keeps}
 }
 
 // thin makes the image for a follower that commits wait for. It goes back to the log if that is smaller still.
@@ -127,7 +164,7 @@ func (r *Replica) thin(out *outgoing, a *attempt) {
 	var size int64
 	var thin *Image
 	r.readImage(out, func() (err error) {
-		thin, size, err = out.image.without(a.standing.heads)
+		thin, size, err = out.image.without(a.standing)
 		return err
 	}, func() {
 		applied := a.standing.applied
@@ -143,16 +180,19 @@ func (r *Replica) thin(out *outgoing, a *attempt) {
 	})
 }
 
-// without returns a view of the image that lacks the segments after some heads, if those are not nil, and about its size.
-func (i *Image) without(heads ledger.Heads) (thin *Image, size int64, err error) {
+// without returns a view of the image that lacks what a follower can do without, and about how much that one has to write before it counts.
+func (i *Image) without(follower *standing) (thin *Image, size int64, err error) {
 	l, err := ledger.Open(i.snapshot, i.area)
 	if err != nil {
 		return nil, 0, err
 	}
-	if size = l.StoredBytes(); heads == nil || !mayThin(l) {
+	if size = l.StoredBytes(); follower.heads == nil || !mayThin(l) {
 		return i, size, l.Err()
 	}
-	changes, saved := l.LeaveOut(heads)
+	changes, saved := l.LeaveOut(follower.heads)
+	if follower.keeps {
+		changes, _ = l.LeaveOut(nil)
+	}
 	state := &patched{base: i.snapshot}
 	if err := state.Write(changes); err != nil {
 		return nil, 0, err

@@ -74,7 +74,7 @@ var mutants = []struct {
 		{"holders/handover.go", "done := !r.UsesBlobs ||", "done := true ||"},
 		{"holders/fitness.go", " && r.hasBlobs(p, mark)", ""},
 	}},
-	{"a thin snapshot takes from a holder what it had", neededStory, []edit{{"ledger/segments.go", "max(had[l.Flows[stream].ID], ", "max("}}},
+	{"a thin snapshot takes from a holder what it had", neededStory, []edit{{"replica/thin.go", "o.kept = own.heads", "_ = o.kept"}}},
 	{"a holder without its segments counts as a copy", neededStory, []edit{{"custody/custody.go",
 		"c.member.Replica != nil && c.member.Replica.LacksSegments()", "false"}}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},

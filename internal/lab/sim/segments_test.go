@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -76,11 +75,9 @@ func TestACopyLeavesOutTheBacklogOnceCommitsNeedIt(t *testing.T) {
 	missABacklog(t, loseAnotherDuringTheReturn, func(w *world) { w.keyless = true })
 }
 
-// With keys, as real hosts have, seed 0 begins by a replay. See journal/seals.md.
+// With keys, as real hosts have, seed 0 begins by a replay.
 func TestAThinCopyLeavesOutWhatWasJustReplayed(t *testing.T) {
-	if unlessShort(t); !known.Bug(t, "waited 4s for a save with the holder that is back") {
-		missABacklog(t, loseAnotherDuringTheReturn)
-	}
+	missABacklog(t, loseAnotherDuringTheReturn)
 }
 
 func TestAHolderThatHasMostOfTheBacklogKeepsItAndReplaysTheLog(t *testing.T) {
