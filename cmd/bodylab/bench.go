@@ -119,7 +119,9 @@ func (o *benchOptions) measure(ctx context.Context, cluster *hosts.Cluster) (*la
 	}
 	system.ReadersApart, system.AsJSON = o.readersApart, o.asJSON
 	if o.profiles != "" {
-		o.DuringSteady = func(ctx context.Context, length time.Duration) error { return profile(ctx, system, o.profiles, length) }
+		o.DuringSteady = func(ctx context.Context, length time.Duration) error {
+			return profile(ctx, cluster, o.profiles, length)
+		}
 	}
 	report, err := o.Run(ctx, system)
 	report.System, report.Conditions = fmt.Sprintf("%s on %d hosts", cmp.Or(o.binary, "bodyline"), o.hosts), o.conditions
@@ -132,7 +134,7 @@ func (o *benchOptions) measure(ctx context.Context, cluster *hosts.Cluster) (*la
 }
 
 // profile writes a CPU profile of each host, and of this process as the client.
-func profile(ctx context.Context, system *hosts.System, dir string, length time.Duration) error {
+func profile(ctx context.Context, cluster *hosts.Cluster, dir string, length time.Duration) error {
 	dir, err := filepath.Abs(dir)
 	if err = errors.Join(err, os.MkdirAll(dir, 0o755)); err != nil {
 		return err
@@ -142,7 +144,7 @@ func profile(ctx context.Context, system *hosts.System, dir string, length time.
 		return err
 	}
 	if err = pprof.StartCPUProfile(file); err == nil {
-		err = system.Profile(ctx, dir, length)
+		err = cluster.Profile(ctx, dir, length)
 		pprof.StopCPUProfile()
 	}
 	return errors.Join(err, file.Close())

@@ -37,7 +37,7 @@ type failure struct{ error }
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root := &cobra.Command{Use: "bodylab", Short: "Measure Bodyline, and try to break it", SilenceErrors: true, SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(benchCommand(), fleetCommand(), chaosCommand(), soakCommand(), attachCommand(), scaleCommand(), wideCommand(), linksCommand(), deposeCommand(), programCommand(), simCommand(), yearCommand())
+	root.AddCommand(benchCommand(), houseCommand(), fleetCommand(), chaosCommand(), soakCommand(), attachCommand(), scaleCommand(), wideCommand(), linksCommand(), deposeCommand(), programCommand(), simCommand(), yearCommand())
 	root.AddCommand(coopCommand(), streetCommand(), rolloutCommand())
 	root.SetArgs(args)
 	root.SetOut(stdout)
@@ -84,10 +84,14 @@ func within[T int | float64](flag string, value, low, high T) error {
 
 const maxRate = 10_000_000
 
-func programFlags(flags *pflag.FlagSet, seed *uint64, shape *workload.Shape, size *int) {
+func seedFlag(flags *pflag.FlagSet, seed *uint64) {
 	// Small enough to survive JSON readers that hold numbers as floats.
 	flags.Uint64Var(seed, "seed", rand.Uint64N(1e9), "decides the program, the values and the faults")
 	flags.Lookup("seed").DefValue = "random"
+}
+
+func programFlags(flags *pflag.FlagSet, seed *uint64, shape *workload.Shape, size *int) {
+	seedFlag(flags, seed)
 	flags.StringVar((*string)(shape), "shape", string(*shape), fmt.Sprintf("of the program: %v", workload.Shapes))
 	flags.IntVar(size, "size", 0, "about how many components (default: the shape's usual)")
 }
@@ -121,7 +125,7 @@ type site struct {
 func (s *site) flags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.binary, "binary", "", "the bodyline to run (default: build ./cmd/bodyline)")
 	flags.StringVar(&s.dir, "dir", os.TempDir(), "where to make the run's folder; its disk is the one that is measured")
-	flags.StringVar(&s.conditions, "conditions", "loopback", "loopback, home, bad-wifi, or a round trip such as 200ms")
+	flags.StringVar(&s.conditions, "conditions", "loopback", "loopback, home, cards, bad-wifi, or a round trip such as 200ms")
 	flags.BoolVar(&s.keep, "keep", false, "keep the hosts' folders and logs even if the run passes")
 }
 

@@ -171,7 +171,7 @@ func (r *benchRun) steady(ctx context.Context) error {
 	} else {
 		go func() { beside <- r.DuringSteady(ctx, r.Duration) }()
 	}
-	stop := meter(r.system.Servers())
+	stop := Meter(r.system.Servers())
 	window, err := r.load.Measure(ctx, r.Duration)
 	cost := stop()
 	if err := errors.Join(err, <-beside, r.drain(ctx)); err != nil {
@@ -196,7 +196,7 @@ func (r *benchRun) idle(ctx context.Context) error {
 	if err := Sleep(ctx, trailingWork); err != nil {
 		return err
 	}
-	stop := meter(r.system.Servers())
+	stop := Meter(r.system.Servers())
 	err := Sleep(ctx, r.Idle)
 	r.report.Idle = new(stop())
 	return err

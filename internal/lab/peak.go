@@ -33,28 +33,37 @@ type Step struct {
 	Cost          Cost    `json:"cost"`
 }
 
-// peak doubles the rate until the system falls behind, and then narrows the gap to a tenth.
-func (r *benchRun) peak(ctx context.Context) error {
+// Highest doubles a rate until it is not held, and then narrows the gap to a tenth.
+func Highest(rate float64, holds func(rate float64) (bool, error)) (highest float64, err error) {
+	for failed := math.Inf(1); failed > 1.1*highest && rate >= 1; rate = min(2*rate, (highest+failed)/2) {
+		held, err := holds(rate)
+		if err != nil {
+			return highest, err
+		}
+		if held {
+			highest = rate
+		} else {
+			failed = rate
+		}
+	}
+	return highest, nil
+}
+
+func (r *benchRun) peak(ctx context.Context) (err error) {
 	if r.PeakStep == 0 {
 		return nil
 	}
 	peak := &Peak{}
 	r.report.Peak = peak
-	failed := math.Inf(1)
-	for rate := r.Rate; failed > 1.1*peak.Rate && rate >= 1; {
+	peak.Rate, err = Highest(r.Rate, func(rate float64) (bool, error) {
 		step, err := r.step(ctx, rate, r.PeakStep/3)
-		if err != nil {
-			return err
+		if err == nil {
+			peak.Steps = append(peak.Steps, step)
 		}
-		if peak.Steps = append(peak.Steps, step); step.Sustained {
-			peak.Rate = rate
-		} else {
-			failed = rate
-		}
-		rate = min(2*rate, (peak.Rate+failed)/2)
-	}
-	if peak.Rate == 0 {
-		return nil
+		return step.Sustained, err
+	})
+	if err != nil || peak.Rate == 0 {
+		return err
 	}
 	// Overload is measured once the queues have had time to fill.
 	twice, err := r.step(ctx, 2*peak.Rate, 3*r.PeakStep)
@@ -71,7 +80,7 @@ func (r *benchRun) step(ctx context.Context, rate float64, warmup time.Duration)
 	if err := Sleep(ctx, warmup); err != nil {
 		return Step{}, err
 	}
-	before, stop := r.load.sum((*history.Checker).Summary), meter(r.system.Servers())
+	before, stop := r.load.sum((*history.Checker).Summary), Meter(r.system.Servers())
 	window, err := r.load.Measure(ctx, r.PeakStep)
 	after, cost := r.load.sum((*history.Checker).Summary), stop()
 	// The load goes on for as long as a delivery may take, so that the last ones get no easy ride.

@@ -58,8 +58,7 @@ func (r *Report) String() string {
 		t.Row("written", "%.0f bytes per input", s.Bytes)
 		t.Row("needless replans", "%d in %.0f s", s.Replans, s.Cost.Seconds)
 		for _, server := range s.Cost.Servers {
-			t.Row("  "+server.Name, "%.2f cores, RSS %.1f MiB (peak %.1f), %.1f MiB written; %s",
-				server.Cores, server.RSS, server.PeakRSS, MiB(server.BytesWritten), strings.Join(server.Offers, ","))
+			t.Row("  "+server.Name, "%v", server)
 		}
 	}
 	if idle := r.Idle; idle != nil {

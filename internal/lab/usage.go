@@ -1,7 +1,9 @@
 package lab
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -37,11 +39,15 @@ type ServerCost struct {
 	PeakRSS      float64  `json:"peak_rss_mib"`
 }
 
+func (s ServerCost) String() string {
+	return fmt.Sprintf("%.2f cores, RSS %.1f MiB (peak %.1f), %.1f MiB written; %s", s.Cores, s.RSS, s.PeakRSS, MiB(s.BytesWritten), strings.Join(s.Offers, ","))
+}
+
 // MiB converts bytes.
 func MiB(bytes int64) float64 { return float64(bytes) / (1 << 20) }
 
-// meter starts measuring the servers and this process, and returns the function that stops.
-func meter(servers []Server) func() Cost {
+// Meter starts measuring the servers and this process, and returns the function that stops.
+func Meter(servers []Server) func() Cost {
 	start, client := Now(), UsageOf(os.Getpid())
 	before := make([]Usage, len(servers))
 	for i, server := range servers {

@@ -92,13 +92,16 @@ type Latency struct {
 }
 
 // Latency reports on what has arrived so far.
-func (w *Window) Latency() Latency {
-	inputs, expected := w.lateness.Total(), w.expected.Load()
+func (w *Window) Latency() Latency { return LatencyOf(&w.latency, &w.lateness, w.expected.Load()) }
+
+// LatencyOf sums up the microseconds by which deliveries, and the generator's inputs, were behind their schedule.
+func LatencyOf(deliveries, generator *Histogram, expected int64) Latency {
+	inputs := generator.Total()
 	return Latency{
-		Inputs: inputs, Missing: w.missing(),
-		P50: w.latency.Millis(0.5, expected), P99: w.latency.Millis(0.99, expected),
-		P999: w.latency.Millis(0.999, expected), Max: Millis(w.latency.Max()) / 1e3,
-		GeneratorP99: w.lateness.Millis(0.99, inputs),
+		Inputs: inputs, Missing: max(0, expected-deliveries.Total()),
+		P50: deliveries.Millis(0.5, expected), P99: deliveries.Millis(0.99, expected),
+		P999: deliveries.Millis(0.999, expected), Max: Millis(deliveries.Max()) / 1e3,
+		GeneratorP99: generator.Millis(0.99, inputs),
 	}
 }
 

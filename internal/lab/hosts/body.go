@@ -182,8 +182,13 @@ func Deploy(ctx context.Context, client *bodyline.Client, source string) error {
 }
 
 // Settle waits until every member is up, in use and in the same epoch, and returns one's status.
-func (b *Body) Settle(ctx context.Context) (status *bodyline.Status, err error) {
-	lab.Await(ctx, settleLimit, func() bool {
+func (b *Body) Settle(ctx context.Context) (*bodyline.Status, error) {
+	return b.SettleWithin(ctx, settleLimit)
+}
+
+// SettleWithin is Settle with another limit.
+func (b *Body) SettleWithin(ctx context.Context, limit time.Duration) (status *bodyline.Status, err error) {
+	lab.Await(ctx, limit, func() bool {
 		status, err = b.whole(ctx)
 		return err == nil || errors.Is(err, errDown)
 	})

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
@@ -107,6 +108,28 @@ func (c *Cluster) Found(ctx context.Context, members []*Host, checker *history.C
 	}
 	_, err := b.Settle(ctx)
 	return b, err
+}
+
+// Servers lists the hosts that are serving.
+func (c *Cluster) Servers() (servers []lab.Server) {
+	for _, h := range c.Hosts() {
+		if pid := h.Pid(); pid != 0 {
+			servers = append(servers, lab.Server{Name: h.Name, Pid: pid, Offers: h.Offers})
+		}
+	}
+	return servers
+}
+
+// Profile has every host write a CPU profile of the given length into dir.
+func (c *Cluster) Profile(ctx context.Context, dir string, length time.Duration) (err error) {
+	for _, h := range c.Hosts() {
+		err = errors.Join(err, h.Change(func(conditions *Conditions) { conditions.CPUProfile = filepath.Join(dir, h.Name+".pprof") }))
+	}
+	err = errors.Join(err, lab.Sleep(ctx, length))
+	for _, h := range c.Hosts() {
+		err = errors.Join(err, h.Heal())
+	}
+	return errors.Join(err, lab.Sleep(ctx, 500*time.Millisecond)) // for the files to be written
 }
 
 // Close ends every client and process.

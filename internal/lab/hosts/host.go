@@ -46,13 +46,15 @@ func ParseConditions(name string) (Conditions, error) {
 	switch name {
 	case "loopback":
 		return Conditions{}, nil
+	case "cards":
+		return Conditions{Link: "home", SyncDelay: "30ms"}, nil
 	case "home", "bad-wifi":
 		return Conditions{Link: name, SyncDelay: "4ms"}, nil
 	}
 	if trip, err := time.ParseDuration(name); err == nil && trip > 0 {
 		return Conditions{Link: (trip / 2).String(), SyncDelay: "4ms"}, nil
 	}
-	return Conditions{}, fmt.Errorf("unknown conditions %q: use loopback, home or bad-wifi, or a round trip such as 200ms", name)
+	return Conditions{}, fmt.Errorf("unknown conditions %q: use loopback, home, cards or bad-wifi, or a round trip such as 200ms", name)
 }
 
 // Host is one folder, and the process that runs it, if any.

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab"
@@ -105,16 +103,6 @@ func (a apart) Receive(ctx context.Context, output string, got func(lab.Delivery
 	return a.readers.Receive(ctx, output, got)
 }
 
-// Servers implements lab.System.
-func (s *System) Servers() (servers []lab.Server) {
-	for _, h := range s.Hosts() {
-		if pid := h.Pid(); pid != 0 {
-			servers = append(servers, lab.Server{Name: h.Name, Pid: pid, Offers: h.Offers})
-		}
-	}
-	return servers
-}
-
 // Choose implements lab.System. If no host fits, it restarts hosts, unmeasured, until one does.
 func (s *System) Choose(ctx context.Context, leader bool) (string, error) {
 	for attempt := range 30 {
@@ -174,18 +162,6 @@ func (s *System) Replans(ctx context.Context) (total uint64, err error) {
 		total += status.Epoch
 	}
 	return total, nil
-}
-
-// Profile has every host write a CPU profile of the given length into dir.
-func (s *System) Profile(ctx context.Context, dir string, length time.Duration) (err error) {
-	for _, h := range s.Hosts() {
-		err = errors.Join(err, h.Change(func(c *Conditions) { c.CPUProfile = filepath.Join(dir, h.Name+".pprof") }))
-	}
-	err = errors.Join(err, lab.Sleep(ctx, length))
-	for _, h := range s.Hosts() {
-		err = errors.Join(err, h.Heal())
-	}
-	return errors.Join(err, lab.Sleep(ctx, 500*time.Millisecond)) // for the files to be written
 }
 
 // Session is the public client as a lab.Session.
