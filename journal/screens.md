@@ -45,4 +45,39 @@ Polling, as the rest of the page does, cannot tell a closed tab from one between
 A frozen tab keeps its connection, so it also calls every second, after a frame. A browser that has stopped drawing therefore stops calling. The host gives it up after 3.5 s.
 
 That lease decides only when a display moves. The simulator's tabs ignore it: they wake after any time, show all that they were sent, and confirm it, also past their host and straight to the judge.
-The real tab has a shorter lease of its own, for one purpose that no record can serve: after waking, it does not draw what lay in its socket.
+The real tab has a shorter lease of its own, for what no record can do: a tab that is cut off dims its values, and one that wakes does not draw what lay in its socket.
+Without it, tabs that woke drew an old value in one of two runs of the doorbell test.
+
+## Measured
+
+Five hosts, the sender and Chromium shared three cores of a busy machine, over loopback, beside 2,000 other values a second. The benchmarks are in `e2e/page`. No real phone or Wi-Fi was tried.
+
+| | Median | Worst | Target |
+|---|---|---|---|
+| From a send to its painted frame, three runs of 150 | 7.6, 8.3 and 10.0 ms | 21, 27 and 30 ms | 100 ms |
+| From a close to a ring on the other screen, 12 times | 36 ms | 94 ms | 1 s |
+| The same for a hidden tab | 18 ms | 31 ms | 1 s |
+| For a frozen one | 3.51 s | 3.52 s | 5 s |
+| For one that is cut off | 3.49 s | 3.51 s | 5 s |
+
+Other values were timed alone, 2,000 to a run, in turn without screens and with twenty that opened and closed about 150 times. No run had a plan.
+
+| Screens | Median | 99th percentile | Worst |
+|---|---|---|---|
+| None | 1.05, 0.97, 1.05 ms | 4.5, 7.0, 4.4 ms | 10, 12, 10 ms |
+| Twenty | 0.97, 1.02, 1.06 ms | 8.0, 6.3, 2.1 ms | 13, 10, 30 ms |
+
+A picture of about 11 MB was on the screen 0.6 s after it was saved.
+
+The simulator's story `screens` passed 301 seeds. Six broken variants, such as one without the judge's fence, were each caught by 31 to 40 of 40 seeds.
+
+## What went wrong
+
+- A member crashed when a screen kept one display and lost another, because one assignment both read a list's item and deleted it. The simulator's first seed found that.
+- On a phone, the third display lay below the edge of the cards' area, and its values counted as shown. Only a screenshot showed that. The cards now share the room, and one that gets a value is scrolled into sight.
+- Two faults of the browser test did nothing. Bringing another tab to the front hides none in headless Chromium, and a request to pause a script was dropped in about one try of twenty. The test now minimises the window, and runs a `debugger` statement.
+
+## What it still costs
+
+A display's relaying stays on a host that offers `display`, if there is one, even while a screen shows it. So that host's sleep takes a plan, as it always did.
+A screen that falls behind by more than `keep` skips to the newest values and says how many it missed, where a reader that keeps up gets them all.

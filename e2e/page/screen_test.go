@@ -135,7 +135,12 @@ func TestADoorbellRingsThroughLostScreensAndHosts(t *testing.T) {
 	nowhere := func() {
 		Await(t, dir, "a refusal", func(s bodyline.Status) bool { return strings.Contains(s.Refused["door"], "no such screen is open") })
 	}
-	for i, fault := range []func() func(){tablet.close, tablet.freeze, tablet.cut, tablet.hide} {
+	cutAndDimmed := func() (mend func()) {
+		mend = tablet.cut()
+		tablet.Sees("[data-display=door].left", "Not on this screen now")
+		return mend
+	}
+	for i, fault := range []func() func(){tablet.close, tablet.freeze, cutAndDimmed, tablet.hide} {
 		lose(tablet, fault, onPhone, func() {
 			if second := []func() func(){phone.freeze, phone.cut, phone.close, nil}[i]; second != nil {
 				lose(phone, second, nowhere, func() {})

@@ -25,6 +25,11 @@ func TestThePageSaysWhatStopsWithEachHost(t *testing.T) {
 	b.Sees("#stops", "Give a second host what that needs")
 	b.Sees("#address", ".local")
 	b.Look("stops")
+	b.Eval(`import("/page/stops.js").then(({ showStops }) => {
+		showStops({ members: [{ name: "pi", stops: { components: [{ names: [..."abcdefghij"], why: "" }] } }] });
+		window.folded = document.querySelector("#stops details").textContent;
+	})`)
+	b.Await("window.folded == 'and 2 morei, j'")
 }
 
 func TestAnOwnerEndsTheWaitAfterAPowerCutFromAPhone(t *testing.T) {

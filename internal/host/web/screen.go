@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -107,16 +108,19 @@ func mountScreens(server *hostapi.Server, scenes *stage) {
 
 func (t *tab) open(ctx context.Context, tiles func() *board) error {
 	var refusal *body.Error
-	known := map[uint64]bool{} // The loop owns it.
+	var before []screen.Held // The loop owns it.
 	err := t.run.Call(ctx, func(m *body.Member) {
 		t.screen, refusal = m.OpenScreen(t.grant.CallerUntil(nil), func(scene body.Scene) {
 			t.push(func() screenLine { return lineOf(scene, tiles()) })
+			if scene.Values != nil {
+				return
+			}
 			for _, held := range scene.Held {
-				if !known[held.Tenure] && held.Shown > 0 {
+				if held.Shown > 0 && !slices.ContainsFunc(before, func(old screen.Held) bool { return old.Tenure == held.Tenure }) {
 					go t.recall(ctx, held, tiles)
 				}
-				known[held.Tenure] = true
 			}
+			before = scene.Held
 		})
 	})
 	if refusal != nil {
