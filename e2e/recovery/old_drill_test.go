@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +13,6 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // drill restores a backup of a Body on the device's own host, and returns the new one.
@@ -121,8 +121,8 @@ func handOver(d *Device, body string) (server *Device) {
 	return server
 }
 
-// askSecondRestore has a spare restore a backup, hand that Body over, and restore it again. It then shows the spare an inherited token.
-func askSecondRestore(t *testing.T, releaseFirst bool) Result {
+// restoreTwice has a spare restore a backup, hand that Body over, and restore it again. ask shows the spare an inherited token.
+func restoreTwice(t *testing.T, releaseFirst bool) (ask func(...string) Result, second string) {
 	home, spare := NewDevice(t, "home").Found("storage"), NewDevice(t, "spare").Found("storage")
 	token, backup := Fetch[api.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir), filepath.Join(t.TempDir(), "backup")
 	home.Do("backup", backup)
@@ -132,26 +132,27 @@ func askSecondRestore(t *testing.T, releaseFirst bool) Result {
 	if server := handOver(spare, restore()); releaseFirst {
 		server.Do("release", "--yes")
 	}
-	restore()
+	second = restore()
 	identity, err := hostdir.Require(spare.Dir)
 	Must(t, err)
-	return Attempt(t, "", "status", "--timeout", "3s", "--token", token.Token, "--addr", spare.Listen, "--key", identity.Key.String())
+	return func(more ...string) Result {
+		return Attempt(t, "", append([]string{"status", "--timeout", "3s", "--token", token.Token, "--addr", spare.Listen, "--key", identity.Key.String()}, more...)...)
+	}, second
 }
 
-func TestARemovalFromAnEarlierDrillKeepsNoTokenFromALaterOne(t *testing.T) {
-	const refused = "the token was sent elsewhere"
-	if t.Parallel(); known.Bug(t, refused) {
-		return
-	}
-	if r := askSecondRestore(t, false); r.Status != 0 {
-		t.Errorf("%s: %+v", refused, r)
-	}
-}
-
-func TestALaterDrillGetsNothingOfAHomeThatLeftBeforeItsRelease(t *testing.T) {
-	t.Parallel()
-	if r := askSecondRestore(t, true); r.Status != 1 || !strings.Contains(r.Stderr, "has been removed") {
-		t.Errorf("the home's token got %+v", r)
+// The host never hears whether the Body that it left has been released.
+func TestALaterDrillGetsOnlyWhatNamesItAfterAHeldBodyHasLeft(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		t.Run(fmt.Sprint("released ", released), func(t *testing.T) {
+			t.Parallel()
+			ask, drill := restoreTwice(t, released)
+			if r := ask(); r.Status != 1 || !strings.Contains(r.Stderr, "has been removed") {
+				t.Errorf("the home's token got %+v", r)
+			}
+			if r := ask("--body", drill); r.Status != 0 || !strings.Contains(r.Stdout, drill[:12]) {
+				t.Errorf("with the drill's identity, it got %+v", r)
+			}
+		})
 	}
 }
 

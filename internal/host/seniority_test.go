@@ -3,6 +3,7 @@ package host
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,6 +91,30 @@ func upgradeCopy(t *testing.T, h *Host) *Host {
 		must(t, os.RemoveAll(dir+".old"))
 	}
 	return open(t, h.options)
+}
+
+// The copy does not show which came first. See journal/bugs/upgrade-takes-stand-ins.md.
+func TestAnUpgradedCopyPutsTheBodyThatItFoundedFirst(t *testing.T) {
+	t.Parallel()
+	for _, joinsFirst := range []bool{false, true} {
+		hosts := runHosts(t, 2)
+		other := form(t, hosts[:1])[0]
+		steps := []func(){
+			func() { _, err := hosts[1].Init("host2", storageOnly); must(t, err) },
+			func() { join(t, other, hosts[1], nil) },
+		}
+		if joinsFirst {
+			slices.Reverse(steps)
+		}
+		for _, step := range steps {
+			step()
+		}
+		for _, b := range upgradeCopy(t, hosts[1]).Bodies() {
+			if joined := b.ID() == other.ID(); b.Allowance().Guest != joined {
+				t.Errorf("it joined first: %v; this is the joined Body: %v; a guest: %v", joinsFirst, joined, !joined)
+			}
+		}
+	}
 }
 
 func TestAnUpgradeTakesNoStandInFromABodyThatMayBeTheOwners(t *testing.T) {

@@ -21,3 +21,5 @@ Setting that option on every socket would be simpler, but devices would then hea
 `TestAContainerBesideAPausedOwnerHearsOfAMove` is marked to fail. Quick TCP keep-alives would have the paused host's kernel reset it a few seconds after the lease. That has not been tried, since it would also end the connections of dozing devices in other subnets.
 
 **Tests.** `TestAClientOnTheOwnersMachineHearsOfAMove` and `TestAContainerOnTheOwnersMachineHearsOfAMove`, which both failed before.
+
+Probes that never give up would spare those devices their connections, but not their batteries, and nothing shows for certain that a client is a container. They also come a second apart at best, which with the lease is all of the five seconds.

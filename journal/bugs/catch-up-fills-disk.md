@@ -17,3 +17,5 @@
 **What failed.** In `82d92fd1`, such a replica gave up its id while the others were a majority, and its successor was to delete the old state. It never caught up, probably because the store had yet to free the last copy's remains.
 `cc1c9eca` deleted the state at once, and the replica did catch up. An independent tester (a model) then killed another holder before the refill. The two that were left stayed stopped even with room, since the vote had gone with the copy.
 With a lone holder, the only spare copy was gone. That is worse than staying behind, so both commits were undone.
+
+To delete only the values that have been read since would lose none that waits. But it would free no state or history, so the wait would stay for those. It was only argued.

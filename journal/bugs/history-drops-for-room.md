@@ -57,7 +57,6 @@ A Body may have to grow before it can shrink, so no rule on one step's size can 
 To refuse every call that makes over an eighth of the share was weighed too. It stops values that fit, and does not bound several at once.
 
 **Tests.** Those in `e2e/access/disk_test.go` on a device's message, the broker's queues and an effect's answer failed before the fix. `TestABacklogThatAMapLengthensIsWorkedOffUnderALoweredShareOfDisk` failed while steps waited at the leader.
-The test in `disk_known_test.go` of the rule that stops beside a history is marked to fail.
 
 ## Each step is weighed
 
@@ -79,3 +78,12 @@ A large value and what replaces it are both stored until that step is saved. Eig
 **Still open.** The broker's own steps are not weighed. One message of 200 KB that twelve `mqtt_in`s read took 2.4 MB. `TestAMessageThatManyInputsReadStaysWithinAShareOfDisk` is marked to fail.
 
 **Tests.** `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` and `TestValuesThatManyComponentsMakeAtOnceStayWithinAShareOfDisk` failed before. In the simulator, `TestStepsThatWaitForAShareOfDiskLoseNothingToAFault` kills hosts beside such pauses.
+
+## Why the rule must stop too
+
+A value that is saved must reach every reader of its input, and a history must then keep it until its `keep` or `quota` ends. Let values that do not compress keep coming, to a history whose quota is more than the room that is left.
+Once those within `keep` fill the room, the next can only be refused, be left out of the history, or push out one that was promised. The last two lose a saved value. To give a rule a value that was refused would act on one that the sender may send again.
+So every reader of that input waits, in any system that keeps promises 2 and 3. Where refusals begin only changes how soon.
+
+A deploy refuses quotas of over half an allowance, so this needs a share that is lowered later, or disks that fill. It ends by itself as old values pass their `keep`. A rule with an input of its own goes on.
+`TestARuleBesideAFullHistoryMissesNoSavedValueAndGoesOnWithRoom` replaces the marked test, which asked that 3.2 MB be saved and kept within 1 MiB.

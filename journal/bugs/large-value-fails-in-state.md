@@ -17,3 +17,5 @@ though a kind wraps the value in notes of its own.
 In single runs under a `GOMEMLIMIT` of 384 MiB, one port took a host to 161 MiB, five to 547, six to 714, and 24 to 3,480. The value is saved, so it would end one host after another, where it now fails once and is reported.
 
 **Still open.** A fix needs ports and steps to share the encoded value. `TestTheLargestValueIsRoutedToSixPorts` is marked to fail.
+
+By reading, a port's value is copied three times: as the step is drafted, as it is encoded, and as a waiting reader's window keeps it. All three are on the path of every value, so that was not tried.
