@@ -15,6 +15,8 @@ An independent tester (a model) signed a child's phone in with `page --for kid`,
 | **`seen_by` and `set_by` on the tile** | The rule is beside the control, and changes with a deploy. |
 
 Hiding the tile was not enough. Its value was also in the page's poll, its chart, its picture, and in the trace of any tile downstream that has `why = true`. So a person loses "Why?" for such tiles.
+That went by the present program, and an independent tester (a model) read a hidden code in a trace from before an edit. A list of hidden names would miss a rename, so such a person now gets only traces whose every component and variable still leads to the tile.
+The cost is that they miss a trace whose variables were too long to keep whole. `TestAnOldTraceShowsNothingThatIsHidden` failed before.
 To blank only the hidden steps was turned down, since the steps after them tell the same.
 A link that is opened without a majority has no token, and so had no name. It now carries its person too.
 

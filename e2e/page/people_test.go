@@ -148,3 +148,26 @@ tile "rooms" { field = "degrees" }`
 		t.Errorf("a guest is told %s", told)
 	}
 }
+
+func TestAnOldTraceShowsNothingThatIsHidden(t *testing.T) {
+	t.Parallel()
+	program := func(hidden, against string) string {
+		return strings.ReplaceAll(fmt.Sprintf(`input "press" { type = int }; variable "floor" { start = 815 }; %s
+map "ok" {; from = press; to = value == %s;}; tile "ok" { why = true }`, hidden, against), ";", "\n")
+	}
+	const code = `variable "code" { start = 4711 }; tile "code" { seen_by = ["mum"] }`
+	pi := NewDevice(t, "pi").Found("storage")
+	pi.Deploy(program(code, "code"))
+	like := Issue(t, pi.Dir, "watch")
+	mum, kid := SignedIn(t, like, HomeLink(t, pi.Dir, "--for", "mum")), SignedIn(t, like, HomeLink(t, pi.Dir, "--for", "kid"))
+	const why = "GET /v1/page/tiles/ok/why"
+	pi.Send("press", "3")
+	Eventually(t, "the first trace", func() bool { return strings.Contains(mum.Expect(why, "", 200, ""), "4711") })
+	pi.Deploy(program(code, "floor"))
+	pi.Send("press", "815")
+	Eventually(t, "the second", func() bool { return strings.Contains(kid.Expect(why, "", 200, ""), `"floor":815`) })
+	mum.Expect(why, "", 200, "4711")
+	if told := kid.Expect(why, "", 200, ""); strings.Contains(told, "4711") {
+		t.Errorf("the child is told %s", told)
+	}
+}

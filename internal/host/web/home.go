@@ -64,6 +64,8 @@ type boardTile struct {
 	inbox *value.Type
 	// traced is the component at which those chains end.
 	traced string
+	// causes, unless nil, has the only components whose values this person's traces may show.
+	causes map[string]bool
 }
 
 func boardOf(program *body.Program) *board {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -27,16 +28,19 @@ func (b *board) shownTo(grant access.Grant) *board {
 func (b *board) narrow(person string) *board {
 	among := func(people *[]string) bool { return people == nil || slices.Contains(*people, person) }
 	own := &board{Version: b.Version, Name: b.Name, Tiles: []*boardTile{}, program: b.program, byName: map[string]*boardTile{}}
-	hidden := map[int]bool{}
+	var hidden []int
 	for _, t := range b.Tiles {
-		for _, c := range b.subjects(t) {
-			hidden[c] = hidden[c] || !among(t.SeenBy)
+		if !among(t.SeenBy) {
+			hidden = append(hidden, b.subjects(t)...)
 		}
 	}
 	for _, whole := range b.Tiles {
 		if t := *whole; among(t.SeenBy) {
-			t.Locked, t.Why = !among(t.SetBy), t.Why && !b.tellsOf(&t, hidden)
-			t.SeenBy, t.SetBy = nil, nil
+			if t.Why && hidden != nil {
+				t.causes = b.causesOf(&t)
+				t.Why = !slices.ContainsFunc(hidden, func(c int) bool { return t.causes[b.program.Components[c].Name] })
+			}
+			t.Locked, t.SeenBy, t.SetBy = !among(t.SetBy), nil, nil
 			own.Tiles, own.byName[t.Name] = append(own.Tiles, &t), &t
 		}
 	}
@@ -58,17 +62,37 @@ func (b *board) subjects(t *boardTile) (all []int) {
 	return all
 }
 
-// tellsOf reports whether a tile's traces can have values of some components.
-func (b *board) tellsOf(t *boardTile, some map[int]bool) (tells bool) {
-	seen := map[int]bool{}
+// causesOf names the components that can be in a tile's traces, as the program stands.
+func (b *board) causesOf(t *boardTile) map[string]bool {
+	causes := map[string]bool{}
 	if end, traced := b.program.Index(t.traced); traced {
 		b.program.Upstream(end, func(c int) bool {
-			again := seen[c]
-			seen[c], tells = true, tells || some[c]
+			name := b.program.Components[c].Name
+			again := causes[name]
+			causes[name] = true
 			return !again
 		})
 	}
-	return tells
+	return causes
+}
+
+// showsOnly reports whether some steps have no values but those of these components. An earlier program's may have any, under any name.
+func showsOnly(steps []api.TraceStep, components map[string]bool) bool {
+	for _, step := range steps {
+		var variables map[string]json.RawMessage
+		if !components[step.Component] || step.Variables != nil && json.Unmarshal(step.Variables, &variables) != nil {
+			return false
+		}
+		for name := range variables {
+			if !components[name] {
+				return false
+			}
+		}
+		if slices.ContainsFunc(step.Sides, func(side api.TraceSide) bool { return !showsOnly(side.Steps, components) }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m moment) shownTo(grant access.Grant) moment {

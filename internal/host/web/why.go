@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -29,6 +30,10 @@ func why(r *hostapi.Request, h *home, t *boardTile) (any, error) {
 	}
 	voice, labels := h.tiles().shownTo(r.Grant).voice()
 	return hostapi.Traces(r, cmp.Or(t.traced, t.From), voice, func(r *hostapi.Request, traces *api.Traces) (any, error) {
+		if t.causes != nil {
+			hides := func(trace api.Trace) bool { return !showsOnly(trace.Steps, t.causes) }
+			traces.Values, traces.Stops = slices.DeleteFunc(traces.Values, hides), slices.DeleteFunc(traces.Stops, hides)
+		}
 		told := explanation{Traces: traces, Labels: labels}
 		if r.URL.Query().Get("before") != "" { // What waits now says nothing of then.
 			return told, nil
