@@ -14,6 +14,10 @@ Every wait in the second table has a row in [the known issues](../docs/known-iss
 | [A shared host that only dials out](bugs/shared-dialler-misses-newcomer.md) | `TestASharedHostThatOnlyDialsOutDiscoversALaterMember` | Without discovery the operator must allow the address, in any design. |
 | [Three uploads that keep breaking](bugs/large-value-starts-again.md) | `TestMoreBrokenUploadsThanASmallHostCanKeepAllFinish` | A change of host is marked, and no fix was tried. No host can mend it for plain HTTP. |
 | [A single request to a host that greets slowly](bugs/slow-handshakes-never-end.md) | `TestASingleRequestWaitsForItsOnlyHostToGreet` | |
+| [Two hosts that reach only the blind holder](blind-holder.md#as-a-go-between) | `TestABlindHolderJoinsTwoHostsThatCannotReachEachOther` | |
+| [A leader's stalled disk beside a blind holder](bugs/blind-holder-behind-a-stalled-disk.md) | `TestALeaderYieldsIfItsStalledDiskKeepsLargeValuesFromTheBlindHolder` | |
+| [A returning holder that was sent its own backlog](segments.md#what-the-follower-had) | `TestAThinCopyLeavesOutWhatWasJustReplayed` | |
+| [Routers that restarts forgot](bugs/address-leaves-the-home.md) | `TestAServerThatRestartsWhileItsNeighbourIsLostKnowsThatItIsHome` | Two houses with as many hosts each, which is marked |
 | [A start that hung for a minute](bugs/start-hung-once.md) | `TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall` | No stack proves that the one event had this cause. |
 
 ## Open

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -47,12 +46,8 @@ func TestTheAddressStaysBehindTheRouterThatMostHostsHave(t *testing.T) {
 }
 
 func TestRestartsDoNotForgetTheRouterOfAHostThatIsOff(t *testing.T) {
-	const astray = "the address has gone to the cottage"
+	testkit.Long(t)
 	t.Parallel()
-	NewLAN(t) // A skip must come before the mark.
-	if NeedTUN(t); known.Bug(t, astray) {
-		return
-	}
 	server, pi, cottage, ownerAfter := twoHouses(t)
 	ownerAfter("")
 	pi.Kill()
@@ -62,9 +57,13 @@ func TestRestartsDoNotForgetTheRouterOfAHostThatIsOff(t *testing.T) {
 		cottage.Run(ServingMQTT(cottage)...)
 		server.Run(ServingMQTT(server)...)
 		if ownerAfter("pi") == "cottage" {
-			t.Fatal(astray)
+			t.Fatal("the address has gone to the cottage")
+		}
+		if cottage.Await("a leader", HasMajority).Leader == "cottage" {
+			return
 		}
 	}
+	t.Fatal("the cottage never led")
 }
 
 // plugWithVPN makes a machine on a house's network, which meets the other members on a second one.

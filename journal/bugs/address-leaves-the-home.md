@@ -14,6 +14,7 @@ It is at home if it is the only one in touch that stays on, besides a remote hol
 | Only rank such a host lower | A laptop in a café with the same numbers would take the address there, and serve MQTT to strangers. |
 | Count the remote holder as a neighbour | That laptop would then be at home whenever it reached the co-op. |
 
-**What is left.** The memory is not saved. If the server also restarts while the Pi is lost, it and a third holder that stays on in another house each see the same, and neither takes the address until the Pi is back.
+**A second fix.** That memory was not saved. If the server also restarted while the Pi was lost, it and a third holder that stays on in another house each saw the same, and neither took the address until the Pi was back.
+From version 6 each member saves that router in the view, with one record for each change. One that starts behind its saved router is at home. The rule for a host without memory stays, since a router may be replaced during a power cut.
 
-**Test.** `TestAHostThatNeedsARelayIsOutsideOnlyIfItHasLeftTheHome` failed before. `TestAServerThatRestartsWhileItsNeighbourIsLostKnowsThatItIsHome` is marked to fail.
+**Test.** `TestAHostThatNeedsARelayIsOutsideOnlyIfItHasLeftTheHome` failed before. `TestAServerThatRestartsWhileItsNeighbourIsLostKnowsThatItIsHome` was marked to fail until the second fix.

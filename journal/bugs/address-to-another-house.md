@@ -34,4 +34,7 @@ Members keep that only in memory, so a leader that started during the change can
 The same commit ranked a stopping owner above a spare that seemed to be elsewhere, so devices were refused for a second. A host that stays now comes first. `TestAStoppingOwnerYieldsToAHostThatSeemsToBeElsewhere` failed before.
 
 **Still open.** Nothing says which house is the home if it has no more hosts that serve MQTT than the other, or if the routers are unknown. `TestTheAddressDoesNotGoToAMemberBehindAVPN` shows that, and is marked to fail.
-An independent tester (a model) also brought that about by restarting the others while one of two hosts at home was off, since they then forgot its router. No fix has been tried for that, and `TestRestartsDoNotForgetTheRouterOfAHostThatIsOff` is marked to fail.
+A fix could save the router behind which devices have connected, but the first choice comes before any device can. That was only argued.
+
+An independent tester (a model) also brought a tie about by restarting the others while one of two hosts at home was off, since they then forgot its router.
+Routers are [now saved](address-leaves-the-home.md), and `TestRestartsDoNotForgetTheRouterOfAHostThatIsOff` was marked to fail until then.

@@ -24,3 +24,5 @@ The other can come at every power cut in a home where only some hosts have a bat
 | A stopping holder waits until a board has its seat | It covers only clean stops, and a lid does not wait for a copy. |
 
 **Test.** `TestBoardsStandInForLaptopsThatNothingMarksAsSleepers` is marked to fail. The story `hand-back` requires that nobody stands in before the five minutes.
+
+No delay can serve both cases, since a stand-in that may save with one holder must be [waited for after a power cut](one-old-image.md). That is still no limit: `join` could ask the owner whether a host without a visible battery sleeps. It has not been built.

@@ -1,6 +1,6 @@
 // Package address decides which member has the Body's one address, and what that member does to take and keep it.
 //
-// Members announce Offers, and the leader announces an Appointment. None of that is saved, since every host serves
+// Members announce Offers, and the leader announces an Appointment. Only each member's router is saved, since every host serves
 // alike: two owners can cost time, but never an answer. A Keeper takes facts and returns duties. See journal/address.md.
 package address
 
@@ -83,22 +83,49 @@ type Candidate struct {
 // noteHouses names each member's house by the first router that was seen there. A router that is new to all is taken
 // for the replacement of its member's last, since the hosts of one house learn of a replacement at different times.
 func (k *Keeper) noteHouses(f *Facts) {
+	note := func(member view.MemberID, router string) {
+		if router != "" {
+			house := cmp.Or(k.houseOf[router], k.houses[member], router)
+			k.houseOf[router], k.houses[member] = house, house
+		}
+	}
+	for i := range f.Saved {
+		if member := &f.Saved[i]; k.houses[member.ID] == "" {
+			note(member.ID, member.Router)
+		}
+	}
 	for _, c := range f.Members {
-		if router := c.Offer.Router; c.Offer.For == f.Setting && router != "" {
-			house := cmp.Or(k.houseOf[router], k.houses[c.Host.Member], router)
-			k.houseOf[router], k.houses[c.Host.Member] = house, house
+		if c.Offer.For == f.Setting {
+			note(c.Host.Member, c.Offer.Router)
 		}
 	}
 }
 
-func (k *Keeper) noteHome(f *Facts) {
-	if f.Majority && !f.Relayed && k.fitness.For == f.Setting && (k.home == nil || *k.home != k.fitness.Router) {
+// noteHome returns this host's router if that is to be saved.
+func (k *Keeper) noteHome(f *Facts) (unsaved string) {
+	if !f.Majority || f.Relayed || f.Remote || k.fitness.For != f.Setting {
+		return ""
+	}
+	if k.home == nil || *k.home != k.fitness.Router {
 		k.home = new(k.fitness.Router)
 	}
+	if k.hasSavedRouter(f) {
+		return ""
+	}
+	return k.fitness.Router
+}
+
+func (k *Keeper) hasSavedRouter(f *Facts) bool {
+	for i := range f.Saved {
+		if member := &f.Saved[i]; member.ID == f.Self.Member {
+			return member.Router != "" && member.Router == k.fitness.Router
+		}
+	}
+	return false
 }
 
 // isOutside reports whether this host has left the home. To need a relay does not show that, since a neighbour may have been lost.
-// A host that has never done without one is at home if it is the only one in touch that stays on, besides a remote holder.
+// A host that has not done without one since its start is at home behind its saved router, or if it is the only one in touch that stays on, besides a remote holder.
 func (k *Keeper) isOutside(f *Facts) bool {
 	switch {
 	case f.Remote || !f.Relayed:
@@ -106,7 +133,7 @@ func (k *Keeper) isOutside(f *Facts) bool {
 	case k.home != nil:
 		return *k.home != k.fitness.Router
 	}
-	return slices.ContainsFunc(f.Members, func(c Candidate) bool { return c.Sleeps == (c.Host == f.Self) })
+	return !k.hasSavedRouter(f) && slices.ContainsFunc(f.Members, func(c Candidate) bool { return c.Sleeps == (c.Host == f.Self) })
 }
 
 // isElsewhere reports whether more members are known to be in another house than in an offer's.

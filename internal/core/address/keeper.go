@@ -45,6 +45,8 @@ type Facts struct {
 	// Members has those in touch, and this one with Keeper.Offer. Majority says that they include most holders.
 	Members  []Candidate
 	Majority bool
+	// Saved has all members as the view has them.
+	Saved []view.Member
 	// Leads is the term that this member leads, and Led that of the leader which it has, if that can save. Each may be 0.
 	Leads, Led uint64
 }
@@ -96,6 +98,8 @@ type Requests struct {
 	Confirm bool
 	// Watch, unless 0, is a member to ask for a sign of life.
 	Watch view.MemberID
+	// Router, unless it is empty, is to be saved as this member's.
+	Router string
 }
 
 // New returns a Keeper that reads the member's steady clock.
@@ -215,7 +219,7 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}, houses: map[view.MemberID]string{}, houseOf: map[string]string{}}
 	}
 	k.offer.Fitness, k.offer.Leaving = k.fitness, f.Leaving
-	if k.noteHome(f); k.isOutside(f) {
+	if wants.Router = k.noteHome(f); k.isOutside(f) {
 		k.offer.Fitness = unfit(f.Setting, "it is outside the home")
 	} else if k.network == nil {
 		k.offer.Fitness = unfit(f.Setting, "it serves no MQTT; run it with --mqtt")

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 var setting = view.Address{IP: "192.0.2.50/24", Name: "home.local"}
@@ -41,7 +40,11 @@ func (r *rig) pass(span time.Duration) (sum Duty) {
 	r.duties = nil
 	for end := round.Now + span; round.Now < end; round.Now = min(max(round.Next, round.Now+time.Millisecond), end) {
 		round.Begin(round.Now)
-		if r.Poll(&r.facts).Confirm {
+		wants := r.Poll(&r.facts)
+		if wants.Router != "" {
+			r.facts.Saved = append([]view.Member{{ID: r.facts.Self.Member, Router: wants.Router}}, r.facts.Saved...)
+		}
+		if wants.Confirm {
 			r.Confirmed(r.saves)
 			round.WakeAt(round.Now)
 		}
@@ -80,14 +83,14 @@ func TestAHostThatNeedsARelayIsOutsideOnlyIfItHasLeftTheHome(t *testing.T) {
 
 // See journal/bugs/address-leaves-the-home.md.
 func TestAServerThatRestartsWhileItsNeighbourIsLostKnowsThatItIsHome(t *testing.T) {
-	if known.Bug(t, "it is outside the home") {
-		return
-	}
-	before, after := newRig(), newRig()
-	before.pass(2 * time.Second)
-	after.facts.Relayed = true
-	if after.pass(2 * time.Second); !before.Offer().Holds || !after.Offer().Holds {
-		t.Error(after.Offer().Unable)
+	for router, holds := range map[string]bool{"home": true, "cafe": false, "": false} {
+		before, after := newRig(), newRig()
+		before.fitness.Router, after.fitness.Router = "home", router
+		before.pass(2 * time.Second)
+		after.facts.Relayed, after.facts.Saved = true, before.facts.Saved
+		if after.pass(2 * time.Second); !before.Offer().Holds || after.Offer().Holds != holds {
+			t.Errorf("behind %q, it has the address: %v", router, !holds)
+		}
 	}
 }
 
@@ -96,8 +99,12 @@ func TestTheChoiceOfAnOwner(t *testing.T) {
 		arrange func(r *rig, m []Candidate)
 		want    view.MemberID
 	}{
-		"the leader saves hops":          {func(*rig, []Candidate) {}, 1},
-		"not one outside the home":       {func(r *rig, _ []Candidate) { r.facts.Relayed = true }, 2},
+		"the leader saves hops":    {func(*rig, []Candidate) {}, 1},
+		"not one outside the home": {func(r *rig, _ []Candidate) { r.facts.Relayed = true }, 2},
+		"a host that is off counts for its house": {func(r *rig, m []Candidate) {
+			r.fitness.Router, m[1].Offer.Router, m[2].Offer.Unable = "cottage", "home", "no"
+			r.facts.Saved = []view.Member{{ID: 4, Router: "home"}}
+		}, 2},
 		"not one that sleeps":            {func(_ *rig, m []Candidate) { m[0].Sleeps, m[1].Shaky = true, true }, 3},
 		"an owner outlasts an election":  {func(_ *rig, m []Candidate) { m[2].Offer.Holds, m[2].Sleeps = true, true }, 3},
 		"the address before only a name": {func(r *rig, m []Candidate) { r.fitness.Unable, m[1].Offer.Unable, m[2].Sleeps = "no", "no", true }, 3},

@@ -2,6 +2,7 @@ package body
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/address"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -11,6 +12,9 @@ type addressPart struct {
 	members []address.Candidate
 	// left is set once the host has begun to stop.
 	left bool
+	// router is the last that this member has asked to be saved, under the leader of routerTerm.
+	router     string
+	routerTerm uint64
 }
 
 // Address returns the member's part in keeping the Body's address.
@@ -29,7 +33,7 @@ func (m *Member) pollAddress() {
 	}
 	f := address.Facts{
 		Round: &m.local.Round, Setting: v.Address(), Self: m.local.Self, Leaving: m.local.Condition.Leaving || m.address.left,
-		Members: m.addressCandidates(m.address.members[:0]), Majority: m.local.Active() && m.peers.SoundMajority(v.Holders),
+		Members: m.addressCandidates(m.address.members[:0]), Majority: m.local.Active() && m.peers.SoundMajority(v.Holders), Saved: v.Members,
 	}
 	self := v.Member(f.Self.Member)
 	m.address.members, f.Relayed, f.Remote = f.Members, m.local.Condition.Outside, self != nil && self.Remote
@@ -46,6 +50,10 @@ func (m *Member) pollAddress() {
 			k.Confirmed(err == nil)
 			m.local.WakeAt(m.local.Now)
 		})
+	}
+	if a := &m.address; wants.Router != "" && self != nil && f.Led != 0 && v.Version >= view.RouterSince && (a.router != wants.Router || a.routerTerm != f.Led) {
+		a.router, a.routerTerm = wants.Router, f.Led
+		m.Submit(record.Command{Update: &record.Update{Name: self.Name, Router: wants.Router}}, func(record.Result, *Error) {})
 	}
 	if wants.Watch != 0 {
 		m.peers.Nudge(m.peers.ByKey(v.Member(wants.Watch).Key))

@@ -173,6 +173,8 @@ type Update struct {
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
 	// SealKey does too, once.
 	SealKey []byte `json:"seal_key,omitempty" since:"6"`
+	// Router comes from the member itself, whenever it has another.
+	Router string `json:"router,omitempty" since:"6"`
 	// BlobSecret comes from the leader, for a blind member that has none, or whose secret is exposed.
 	BlobSecret ident.Hash `json:"blob_secret,omitzero" since:"6"`
 	// Restarting comes from the member itself: the boot that it is about to end for an upgrade, or 0 if it stays after all.

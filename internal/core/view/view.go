@@ -114,6 +114,8 @@ type Member struct {
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
 	// SealKey lets a leader seal for the member what a blind holder keeps, which must never see it. It lasts as long as Key.
 	SealKey []byte `json:"seal_key,omitempty" since:"6"`
+	// Router is the MAC address of the one on the network of the Body's address, as of when the member last reached a majority without a relay.
+	Router string `json:"router,omitempty" since:"6"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Unconfirmed marks a member that was let in by a device which has since been removed as if stolen, until the owner keeps it.

@@ -120,6 +120,8 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "update", "large values are sealed for " + c.Update.Name
 	case c.Update != nil && c.Update.SealKey != nil:
 		return "update", c.Update.Name + " can open what is sealed"
+	case c.Update != nil && c.Update.Router != "":
+		return "update", c.Update.Name + " is behind the router " + c.Update.Router
 	case c.Update != nil && c.Update.MQTTKey != nil:
 		return "update", c.Update.Name + " serves MQTT"
 	case c.Update != nil && c.Update.Restarting != nil && *c.Update.Restarting != 0:
