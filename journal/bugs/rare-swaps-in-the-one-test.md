@@ -80,3 +80,15 @@ We thought that two start values must not share a turn behind a join, but each k
 
 **Suspected from reading, and shown by no seed or test.** As a pause ends, a step that took a value ahead may be in flight while a returning timer asks what has passed it.
 A join that a path goes round can still give a late value the turn that a join in front gives to another. And past 16 outages under wrong calendars, the clock joins the oldest, which need not keep their times in order.
+
+## Two more mistakes of the judge's
+
+Two seeds failed on `bb2e7d1e`. Both pass there with only the judge changed, and it still catches all nine broken runners.
+
+| Seed | What the run did | Why the manual allows it |
+|---|---|---|
+| 5001049 | Two timers of a `debounce` went ahead of a stuck value. A join behind it had already taken values that a `"pass"` join had let by, and so moved both behind those, on that path only. | The paths of such a join's sources can change places. The judge knew that only of a value whose own time was passed, and these have the stuck value's place. |
+| 5000684 | A watchdog's report W went ahead of a stuck value S. A plain join then took another source's values A, which were older than W and newer than S. | Rule 4 puts W before S, and rule 3 puts S before A and A before W. One must give way, and the join takes the oldest that is next on a connection. The judge already allowed that where no paths meet in front of the join. |
+
+**Wrong guess.** We took the first for a fault of the runner's, since three timers were due in one nanosecond. The runner's own origins showed that the tie was broken rightly.
+With `"wait"` the same shape keeps its order, which `TestTimersThatGoAheadKeepTheirPathsInOrderBesideAJoinThatWaits` pins. It never failed.

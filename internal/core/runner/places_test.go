@@ -108,3 +108,18 @@ func TestATimerThatAStepLeavesOverdueKeepsItsPathsInOrder(t *testing.T) {
 	o.live(o.now + int64(time.Second))
 	o.shows("panel", "2 1 -1")
 }
+
+func TestTimersThatGoAheadKeepTheirPathsInOrderBesideAJoinThatWaits(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; input "bell" { type = int }; debounce "calm" {; from = door; key = value; for = "10s";};
+		delay "late" {; from = [calm, bell]; for = "1s"; if_stuck = "wait";}; map "less" {; from = [late, calm]; to = -value;};
+		output "out" { from = [less, calm] }`)
+	o.tell("door", "1", "2")
+	o.without("door")
+	o.tellLater("door", "3")
+	o.tellLater("bell", "4")
+	o.live(o.now + int64(15*time.Second))
+	o.without()
+	o.live(o.now + int64(15*time.Second))
+	o.shows("out", "1 -1 2 -2 -1 -2 -4 3 -3 -3")
+}

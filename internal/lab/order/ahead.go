@@ -147,3 +147,22 @@ func (j *Judge) isAheadOf(first, later *call) bool {
 	}
 	return turn.Compare(&other) <= 0
 }
+
+// isPastLead reports whether later stems from a timer that went ahead of a turn, and first has its place behind that turn.
+func (j *Judge) isPastLead(first, later *call) bool {
+	place := first.placed
+	if first.ahead != nil {
+		place = first.ahead.placed
+	}
+	return later.ahead != nil && new(place.at(j.clock)).Compare(new(later.ahead.at(j.clock))) > 0
+}
+
+// stoodBehindLead reports whether a value was still behind one that had gone ahead of it, as a join took first, which is older than that one.
+// No order is then oldest first for all three. Where paths meet further on, rule 4 decides.
+func (j *Judge) stoodBehindLead(first *call, ancestry []*call) bool {
+	return !j.graph.Bypass(first.component).Tied && slices.ContainsFunc(ancestry, func(made *call) bool {
+		return slices.ContainsFunc(j.parts[made.component].calls[:made.number], func(before *call) bool {
+			return before.present >= first.present-leeway && before.at(j.clock).Time >= first.at(j.clock).Time && j.isAheadOf(before, made)
+		})
+	})
+}

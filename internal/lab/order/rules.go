@@ -115,6 +115,8 @@ func (j *Judge) checkOrder(later *call) {
 		}
 		if belongsAfter {
 			later.overtaken, p.free = true, true
+		}
+		if belongsAfter || j.isPastLead(first, later) {
 			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass) || j.hasGoneRound(first, later)
 		}
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
@@ -202,7 +204,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return "it was told to wait"
 	case j.graph.Components[c].IfStuck == shape.Pass && !j.graph.Components[c].Twin && len(stopped) == 0:
 		return "it lets others pass only what is stuck"
-	case j.hasWaited(first) && !slices.ContainsFunc(firsts, func(c *call) bool { return len(c.stopped) > 0 }):
+	case j.hasWaited(first) && !slices.ContainsFunc(firsts, func(c *call) bool { return len(c.stopped) > 0 }) && !j.stoodBehindLead(first, laters):
 		return "values that have waited are taken oldest first"
 	}
 	return ""
