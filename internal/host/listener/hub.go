@@ -16,13 +16,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
-// The events that are not yet saved may weigh so much, for one connection and for all. Past that, sockets are not read.
-// A flood from one client therefore puts little in the way of another's message.
-const connCredit, hubCredit = 64 << 10, 2 * maxPacketBytes
-
-// eventCredit is the most that one event takes of its connection's. Large ones go one at a time, but do not wait for acknowledgements that linger.
-const eventCredit = connCredit * 9 / 16
-
 // hub joins connections to one brokerlink.Link. It ends with its member, or when the broker has forgotten it, and they end with it.
 type hub struct {
 	run    *host.MemberRun
@@ -47,6 +40,7 @@ type hub struct {
 	channels map[uint64]*channel
 	lastConn uint64
 	waves
+	allowance allowance
 }
 
 func newHub(parent context.Context, run *host.MemberRun, on *loop.Loop) *hub {
@@ -78,7 +72,11 @@ func (h *hub) leave() { h.run.Do(func(*body.Member) { h.link.Leave() }) }
 type channel struct {
 	hub    *hub
 	number uint64
-	credit *semaphore.Weighted
+	// unsaved is the credit that it has taken. The hub's lock guards it, and relieved, which is closed when it falls.
+	unsaved  int64
+	relieved chan struct{}
+	// turn is held while credit is asked for, so that a flood from the reader does not starve the writer.
+	turn sync.Mutex
 	// writer is woken when there may be something to send. Until that is set, under the hub's lock, stirred is told instead.
 	writer  *loop.Job
 	stirred chan struct{}
@@ -103,7 +101,7 @@ func (h *hub) open(part, yield func(), gone func() bool) *channel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastConn++
-	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
+	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, pinged: time.Now(), stirred: make(chan struct{}, 1)}
 	h.channels[ch.number] = ch
 	return ch
 }
@@ -125,7 +123,7 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
 	since := nonblock.Uptime()
 	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
-	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, eventCredit))); err != nil {
+	if err := cmp.Or(h.parent.Err(), ch.awaitCredit(cost(e, eventCredit))); err != nil {
 		return err
 	}
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
@@ -137,12 +135,16 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 
 // tryCredit takes an event's credit, if that needs no wait.
 func (ch *channel) tryCredit(e brokerlink.Event) bool {
-	if !ch.credit.TryAcquire(cost(e, eventCredit)) {
+	if !ch.turn.TryLock() {
 		return false
 	}
-	has := ch.hub.credit.TryAcquire(cost(e, hubCredit))
+	defer ch.turn.Unlock()
+	if !ch.hub.credit.TryAcquire(cost(e, hubCredit)) {
+		return false
+	}
+	has := ch.takeCredit(cost(e, eventCredit)) == nil
 	if !has {
-		ch.credit.Release(cost(e, eventCredit))
+		ch.hub.credit.Release(cost(e, hubCredit))
 	}
 	return has
 }
@@ -198,11 +200,10 @@ func (ch *channel) resume() {
 // answersPing reports whether the broker need not hear of a ping. It is in reach, has saved and answered all of the connection's events,
 // and knows that the client has outlived the last failover. See journal/bugs/broker-pings-keep-no-will.md.
 func (ch *channel) answersPing() bool {
-	if linked := ch.hub.linked.Load(); linked == nil || ch.pinged.Sub(*linked) <= brokerlink.ShakyTime || !ch.credit.TryAcquire(connCredit) {
+	if linked := ch.hub.linked.Load(); linked == nil || ch.pinged.Sub(*linked) <= brokerlink.ShakyTime || !ch.allSaved() {
 		ch.pinged = time.Now()
 		return false
 	}
-	ch.credit.Release(connCredit)
 	return true
 }
 
@@ -270,8 +271,10 @@ func (h *hub) Saved(e brokerlink.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.saved(e)
+	taken := cost(e, eventCredit)
+	h.allowance.answer(taken, time.Now)
 	if ch := h.channels[e.Conn]; ch != nil {
-		ch.credit.Release(cost(e, eventCredit))
+		ch.returnCredit(taken)
 	}
 }
 

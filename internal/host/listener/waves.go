@@ -94,6 +94,7 @@ func (ch *channel) queue(e brokerlink.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	ch.closed = ch.closed || e.Kind == brokerlink.Close || e.Kind == brokerlink.Quit
+	h.allowance.queue(e.IsAwaited(), now)
 	switch hold := h.add(e, &ch.acks, now); {
 	case h.posted:
 	case hold == 0:
