@@ -35,6 +35,15 @@ type Custody struct {
 	audit   audit
 	famines map[blob.ID]famine
 	missing msg.Missing
+	untold  untold
+}
+
+// untold is holdings that are due on a stream once the log has reached the ledger that they describe.
+type untold struct {
+	msg.Holdings
+	to    *leaderstream.Stream
+	saved *ledger.Ledger
+	index uint64
 }
 
 // New returns a Custody that has yet to look at the replica.
@@ -155,8 +164,29 @@ func (c *Custody) lacksSegments() bool {
 }
 
 // Tell sends the leader the member's holdings, if they are not those that it was last told, and returns them.
+// A leader's ledger may be ahead of its log. Holdings then wait for that, or a restart would remove the blobs that they answer for.
 func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings {
-	var h msg.Holdings
+	u := &c.untold
+	waited := u.to == to && c.current() && u.saved == c.saved
+	if !waited {
+		if *u = (untold{Holdings: c.holdings()}); !c.isNews(u.Holdings, told) {
+			return told
+		}
+		if c.current() {
+			u.to, u.saved, u.index = to, c.saved, c.saved.Index
+		}
+	}
+	if u.to != nil && u.index > c.member.Replica.Last().Index {
+		return told
+	}
+	if told, *u = u.Holdings, (untold{}); waited {
+		c.member.WakeAt(c.member.Now) // There may be more by now.
+	}
+	to.PutJSON(msg.UpHoldings, 0, told)
+	return told
+}
+
+func (c *Custody) holdings() (h msg.Holdings) {
 	if c.current() {
 		h.ReplicaID, h.Missing = c.member.Replica.ReplicaID(), c.missing
 		// Only a change of holders waits for this, and telling it at every plan would wake the leader.
@@ -176,11 +206,12 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 			}
 		}
 	}
+	return h
+}
+
+func (c *Custody) isNews(h, told msg.Holdings) bool {
 	// A reservation that has ended need not be taken back.
 	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r judge.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
-	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && h.LacksSegments == told.LacksSegments && h.Missing == told.Missing && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
-		return told
-	}
-	to.PutJSON(msg.UpHoldings, 0, h)
-	return h
+	return differs || h.Height != told.Height || h.LacksSince != told.LacksSince || h.LacksSegments != told.LacksSegments || h.Missing != told.Missing ||
+		h.ReplicaID != told.ReplicaID && told.ReplicaID != 0
 }

@@ -79,10 +79,7 @@ func (t *thrift) withhold(m *pb.Message, now time.Duration, mostBytes int) bool 
 	if wait == 0 || last < t.newest.index {
 		return false
 	}
-	bytes := 0
-	for _, entry := range m.Entries {
-		bytes += len(entry.Data)
-	}
+	bytes := dataBytes(m.Entries)
 	if i := t.find(m.GetTo()); i < 0 && bytes < mostBytes {
 		m.Entries = slices.Clone(m.Entries) // the slice is Raft's
 		t.batches = append(t.batches, batch{message: m, appends: 1, bytes: bytes, due: now + wait, patience: patience})

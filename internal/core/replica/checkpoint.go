@@ -66,16 +66,23 @@ type job struct {
 	work func() error
 	then func()
 	era  int
+	// logged is how far the log must be on disk first.
+	logged uint64
 }
 
 // enqueue runs work off the loop after all earlier jobs, and then on the loop if it succeeds.
 func (r *Replica) enqueue(work func() error, then func()) {
-	r.jobs = append(r.jobs, job{work, then, r.era})
+	r.enqueueAfter(0, work, then)
+}
+
+// enqueueAfter also waits until an entry is on disk.
+func (r *Replica) enqueueAfter(index uint64, work func() error, then func()) {
+	r.jobs = append(r.jobs, job{work, then, r.era, index})
 	r.work()
 }
 
 func (r *Replica) work() {
-	if r.working || len(r.jobs) == 0 {
+	if r.working || len(r.jobs) == 0 || r.jobs[0].logged > r.log.last() {
 		return
 	}
 	next := r.jobs[0]
@@ -208,7 +215,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	r.trickleUntil = now + trickleDelay
 	r.served = waiters
 	state, clearSpare := r.Storage.State, r.giveUpCopy()
-	r.enqueue(func() error { return errors.Join(clearSpare(), checkpoint.Write(state)) }, func() {
+	r.enqueueAfter(checkpoint.Index, func() error { return errors.Join(clearSpare(), checkpoint.Write(state)) }, func() {
 		invariant.Check(r.checkpoint.Index <= checkpoint.Index && checkpoint.Index <= r.ledger.Index, "checkpoints advance, and hold only what is applied")
 		r.checkpointing, r.checkpoint, r.served = false, Position{checkpoint.Index, checkpoint.Term}, nil
 		r.ledger.EndCheckpoint(checkpoint)

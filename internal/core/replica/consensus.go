@@ -40,6 +40,9 @@ type consensus struct {
 	backers []uint64
 	// applies holds committed entries that wait for the state store.
 	applies []*pb.Message
+	// unsyncedBytes of entries are on their way to the disk, and aheadTo is the last that was applied from among them.
+	unsyncedBytes int
+	aheadTo       uint64
 	// commits holds, for each follower, an append that says only how far the log is committed.
 	commits   []*pb.Message
 	commitDue time.Duration
@@ -150,7 +153,11 @@ func (r *Replica) step(message *pb.Message) {
 		r.replayed(message)
 		if holders := r.ledger.View.Holders; len(holders.Outgoing) == 0 && holders.Votes(from) {
 			_, r.thrift.remote = r.ledger.View.RemoteHolder()
-			r.thrift.acknowledged(from, message.GetIndex(), len(holders.Voters)/2, r.Owner.Now())
+			needed := len(holders.Voters) / 2
+			if r.isAhead() {
+				needed++
+			}
+			r.thrift.acknowledged(from, message.GetIndex(), needed, r.Owner.Now())
 		}
 	}
 	if message.GetType() == pb.MsgVoteResp && !message.GetReject() && !slices.Contains(r.backers, message.GetFrom()) {
@@ -210,18 +217,29 @@ func (r *Replica) applyWaiting() {
 	if r.Blind() {
 		r.skipApplies()
 	}
-	for len(r.applies) > 0 && r.Dissent().Index == 0 && !r.Congested() && !r.onlySyncs() && r.Err() == nil {
+	for len(r.applies) > 0 && r.mayApply() {
 		request := r.applies[0]
 		r.applies = slices.Delete(r.applies, 0, 1)
-		height, reserved := r.ledger.View.Height, r.ledger.LastReserved()
-		for _, entry := range request.Entries {
-			r.apply(entry)
-		}
-		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved || !r.ledger.View.HasFormat3Rules()
+		r.applyEntries(request.Entries...)
 		r.respond(request.Responses)
 	}
+	r.applyAhead()
 	r.finishChecks()
 	r.noteCongestion()
+}
+
+func (r *Replica) mayApply() bool {
+	return r.Dissent().Index == 0 && !r.Congested() && !r.onlySyncs() && r.Err() == nil
+}
+
+func (r *Replica) applyEntries(entries ...*pb.Entry) {
+	height, reserved := r.ledger.View.Height, r.ledger.LastReserved()
+	for _, entry := range entries {
+		if entry.GetIndex() > r.aheadTo {
+			r.apply(entry)
+		}
+	}
+	r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved || !r.ledger.View.HasFormat3Rules()
 }
 
 func (r *Replica) apply(entry *pb.Entry) {

@@ -13,16 +13,16 @@ const (
 	// A disk is slow once such writes outnumber the others by slowWrites, over at least timing.SlowSpell.
 	slowWrites = 8
 	// Waits of grievous or more are added up instead, since a few quick writes between them help nobody.
-	// Other time takes 1/forgiveness of its length off the sum.
+	// Other time takes its length off the sum, and once the disk is slow only 1/forgiveness of that.
 	grievous    = 300 * time.Millisecond
 	forgiveness = 4
 	// A write waits for its host before and after the disk, and each wait can be twice the mean.
 	lagsPerWrite = 4
 )
 
-// pace judges the disk by what it costs the Body. A leader applies only what it has synced itself,
-// so if the followers commit an entry long before that, any of them would lead faster. Disks that
-// are all slow, or all busy, outrun none of each other, and nothing moves.
+// pace judges the disk by how long the followers commit entries without it. Meanwhile nothing is foretold, and checkpoints
+// and changes of holders wait. That is worth an election only if it is so for most of the time. Disks that are all slow,
+// or all busy, outrun none of each other, and nothing moves.
 type pace struct {
 	strikes int
 	since   time.Duration
@@ -133,7 +133,11 @@ func (p *pace) note(w write, now time.Duration, strain Strain) {
 	} else if p.slow && now-w.began >= grievous {
 		from = max(w.began, p.lostAt)
 	}
-	p.lost, p.lostAt = min(max(0, p.lost-(from-p.lostAt)/forgiveness)+now-from, timing.StallTime), now
+	forgiven := from - p.lostAt
+	if p.slow {
+		forgiven /= forgiveness
+	}
+	p.lost, p.lostAt = min(max(0, p.lost-forgiven)+now-from, timing.StallTime), now
 	// A stall costs the lead at once, which must not come back before the spell could be counted.
 	if late && now-w.began >= timing.StallTime || p.lost == timing.StallTime {
 		p.strikes, p.slow = slowWrites, true

@@ -24,7 +24,7 @@ func (r *Replica) AskCommitted(replicaID uint64) {
 func (r *Replica) tellCommitted(to, last uint64) {
 	index := min(r.meta.commit, r.log.last(), last)
 	if r.ledger != nil {
-		index = min(r.ledger.Index, last)
+		index = min(r.ledger.Index, r.log.last(), last)
 	} else if !r.Blind() || len(r.writes) > 0 { // A write may be replacing what is on the disk.
 		return
 	}

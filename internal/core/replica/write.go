@@ -60,6 +60,8 @@ func (r *Replica) written(err error) {
 		w.then()
 	}
 	r.log.append(w.entries)
+	r.unsyncedBytes -= dataBytes(w.entries)
+	r.work()
 	r.respond(w.responses)
 }
 
@@ -103,6 +105,7 @@ func (r *Replica) store(request *pb.Message) {
 			then = r.installSnapshot()
 		}
 		w := r.write(batch, then)
+		r.unsyncedBytes += dataBytes(request.Entries)
 		w.entries, w.responses = request.Entries, request.Responses
 	case len(r.writes) > 0:
 		// There is nothing new to sync, but the responses may speak of earlier writes.

@@ -337,6 +337,8 @@ func (p *process) Restart(err error) {
 	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged
 	if tooNew, is := errors.AsType[version.TooNew](err); is && p.installed < tooNew.Needed {
 		p.needs = tooNew.Needed
+	} else if !damaged && errors.Is(err, disk.ErrDamaged) {
+		p.fail("%s: %s has lost its copy on a sound disk, and restarted: %v", history.Missing, p.name, err)
 	} else if !damaged && !errors.Is(err, errFull) && !errors.Is(err, errReadFailed) && !errors.Is(err, errSyncFailed) && (err != nil || !p.suspect) {
 		p.fail("%s restarted: %v", p.name, err)
 	}

@@ -17,7 +17,7 @@ var mqttSeeds = flag.Uint64("mqtt-seeds", 6, "how many seeds of each story to pl
 func TestMQTTTrafficKeepsItsPromises(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	for _, name := range []string{"chaos", "churn", "power-cuts", "long-pause", "failed-reads", "live-edits", "saved-then-dark", "full-body", "split-2-2", "flapping-leader"} {
+	for _, name := range []string{"chaos", "churn", "power-cuts", "long-pause", "failed-reads", "live-edits", "saved-then-dark", aheadStory, "full-body", "split-2-2", "flapping-leader"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range *mqttSeeds {

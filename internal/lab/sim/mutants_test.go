@@ -42,6 +42,9 @@ var mutants = []struct {
 				r.send(ack)
 			}
 		}`}}},
+	{"a leader applies what no majority has", aheadStory, []edit{{"replica/ahead.go", "r.meta.commit <= max(r.ledger.Index, r.log.last()) || ", ""}}},
+	{"a checkpoint passes the leader's log", aheadStory, []edit{{"replica/checkpoint.go", "enqueueAfter(checkpoint.Index", "enqueueAfter(0"}}},
+	{"a leader answers for blobs that its log has not reserved", aheadBlobsStory, []edit{{"custody/custody.go", "u.to != nil && u.index", "false && u.index"}}},
 	{"duplicate tracking off", "two-hosts", []edit{
 		{"judge/sender.go", "if send.Last() <= sender.Cursor {", "if false {"},
 		{"judge/sender.go", "known := int(sender.Cursor + 1 - send.First)", "known := 0"},

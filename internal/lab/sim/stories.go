@@ -115,7 +115,7 @@ var stories = slices.Concat([]story{
 	{"image-past-a-cut", 3, 3, func(w *world) { w.imagePastACut(2 * time.Second) }},
 	{"two-histories", 0, 3, (*world).twoHistories},
 	{"strict-roll-call", 3, 3, (*world).strictRollCall},
-}, replayStories, readStories, watchdogStories, accordStories, fitnessStories, timeStories, choiceStories, rebootStories, nightStories, remoteStories, blindStories, tailStories, harshStories())
+}, replayStories, readStories, watchdogStories, accordStories, fitnessStories, timeStories, choiceStories, rebootStories, nightStories, remoteStories, blindStories, tailStories, cardStories, harshStories())
 
 // endure keeps a fault in force for d, and lets the Body recover from both its ends.
 func (w *world) endure(d time.Duration, h heal) {

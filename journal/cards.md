@@ -1,0 +1,62 @@
+# Slow cards
+
+**A connection's credit follows the time of a commit. A leader applies what the followers have committed, without waiting for its own disk.**
+
+*Cards* here are files in memory with 30 ms added to each sync, on `home` links. *The house* has 204 components on three hosts. Its bridge, one connection, sends 55% of the messages,
+and its rate triples for a tenth of each second. Every answer was checked, and none was wrong. The machine was busy with other work, so trust ratios.
+
+## One connection
+
+A connection could have 64 KiB unsaved, which is 160 Zigbee messages. On cards that is 2,750 a second. Past that the bridge's delay grew without bound, and its light switches waited in the same socket.
+The bound is there for the neighbours: whatever a flood has unsaved is ahead of them in one queue. So a wider credit must cover the wait for disks, and no wait for the leader's processor.
+
+The hub times an event each millisecond. Those with little ahead of them give the time of a commit, and a connection may have 64 KiB for each 10 ms of it, up to 2 MiB. On a fast disk nothing changes.
+An event that is late behind a full window narrows that, by Little's law. Past its first 64 KiB a connection may take no more than is left of twice the size, so a flood leaves room for a bridge.
+
+These are from the model in `credit_test.go`: 30 ms syncs, and p99 in ms. The slow leader takes 200 µs an event, as a small board might.
+
+| Option | A bridge at 5,000 a second | A bridge beside a flood, on a slow leader |
+|---|---|---|
+| 64 KiB, as before | 13,650 | 64 |
+| 1 MiB | 60 | 677 |
+| By the commit's time alone | 60 | 270 |
+| Narrowed once in a round trip, past 5/4 of the commit's time | 60 | 148 |
+| Narrowed by every late event, past 5/4 | 60 | 118 |
+| **The same, past 9/8** | 60 | 100 |
+| Once in a round trip, past the commit's time itself | 60, but it fell behind for good on 250 ms syncs | 90 |
+
+`credit.Window` was not used. It goes by the quickest answer, and a card's quickest sync says little of its usual one. That is reasoned, not measured.
+
+## A leader's stalled disk
+
+Raft commits an entry once any majority has it, but with asynchronous writes the library hands over only entries that the local disk has. So a stall of the leader's card stopped the house, though both followers had saved.
+
+| Option | |
+|---|---|
+| Hand over the lead at once | An election takes several syncs, and needs a guess of when a stall has begun. |
+| Change the library's `applyUnstableEntries` | A fork, which would also apply changes of holders early. |
+| Tell Raft that entries are stable before they are | Every reader of the log's end would have to ask which end is meant. |
+| **Take committed entries from the writes that are under way** | One small file. Raft hands them over again later, and they are passed over. |
+
+The ledger can now be ahead of the log. Each thing that relied on the opposite was gone through:
+
+| What | Rule |
+|---|---|
+| Checkpoints | One is taken at once, and written when the log has reached it. Skipping it while the ledger is ahead could put it off for good, on a disk that is always last. Jobs keep their order, since a checkpoint also clears the spare area. |
+| Copies, segments, a blind holder's base, backups and the removal of blobs | They follow checkpoints. |
+| Answers for blobs | A restart keeps the blobs that its log has reserved. So holdings are told only once the log has reached the ledger that they describe. |
+| Changes of holders | They wait for the leader's disk, and so does what follows them. Raft drops a second change until it has handed over the first. |
+| Foretelling | It still needs the leader's own sync. An entry that the followers commit first is simply told as saved. |
+| Memory | Past 8 MiB of unsynced entries the leader waits for its disk again. |
+| Batches for the slower follower | While the ledger is ahead, both followers get each entry at once. |
+| Giving up the lead | A disk that stalls for 2 s, or for most of the time, still loses it. Before, a fifth of the time was enough, and that election would now be the only delay. |
+
+The simulator has three stories for this. `cards-stall` failed in 20 of 20 seeds before the change. These mutants are caught:
+
+| Mutant | Seeds of 20 |
+|---|---|
+| A checkpoint does not wait for the log | 16 |
+| The leader applies what no majority has | 10 |
+| It answers for blobs at once | 17 |
+
+The last is what the one-line prototype would have shipped: a large value that was saved on two disks, and after a restart on one.
