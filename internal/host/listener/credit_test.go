@@ -86,7 +86,9 @@ func TestABridgeKeepsUpAtAnyCommitTime(t *testing.T) {
 		"30 ms":  {steadySync(30 * time.Millisecond), 30 * time.Millisecond},
 		"250 ms": {steadySync(250 * time.Millisecond), 250 * time.Millisecond},
 		"uneven": {func(int) time.Duration { return time.Duration(2+random.IntN(79)) * time.Millisecond }, 80 * time.Millisecond},
-		"a slow spell": {func(second int) time.Duration { return time.Duration(30+200*(second/3%2)*(1-min(second/7, 1))) * time.Millisecond }, 30 * time.Millisecond},
+		"a slow spell": {func(second int) time.Duration {
+			return time.Duration(30+200*(second/3%2)*(1-min(second/7, 1))) * time.Millisecond
+		}, 30 * time.Millisecond},
 		"ageing": {func(second int) time.Duration { return time.Duration(2+58*min(second/3, 1)) * time.Millisecond }, 60 * time.Millisecond},
 	} {
 		wait, _, _ := cardPath{work: 50 * time.Microsecond, sync: card.sync, rate: 5000}.play()
