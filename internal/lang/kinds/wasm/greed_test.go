@@ -14,12 +14,16 @@ import (
 
 // running returns a program whose module runs some code. Function 0 is emit and 1 random_get, and the 64 MiB of memory start with the digit 0.
 func running(t *testing.T, timeout, code string) *shape.Program {
+	return runningIn(t, 1024, timeout, code)
+}
+
+func runningIn(t *testing.T, pages uint64, timeout, code string) *shape.Program {
 	field := func(text string) string { return string(wire.AppendBytes(nil, text)) }
 	module := "\x00asm\x01\x00\x00\x00" +
 		"\x01" + field("\x03\x60\x02\x7f\x7f\x00\x60\x02\x7f\x7f\x01\x7f\x60\x00\x00") +
 		"\x02" + field("\x02"+field("bodyline")+field("emit")+"\x00\x00"+field("wasi_snapshot_preview1")+field("random_get")+"\x00\x01") +
 		"\x03" + field("\x01\x02") +
-		"\x05" + field("\x01\x00\x80\x08") +
+		"\x05" + field(string(wire.AppendUints(nil, 1, 0, pages))) +
 		"\x07" + field("\x02"+field("memory")+"\x02\x00"+field("process")+"\x00\x02") +
 		"\x0a" + field("\x01"+field("\x00"+code+"\x0b")) +
 		"\x0b" + field("\x01\x00\x41\x00\x0b"+field("0"))

@@ -57,3 +57,15 @@ func TestAModuleWhoseSourcesAreConvertedStillNeedsItsMemory(t *testing.T) {
 		t.Errorf("it needs %d bytes", got)
 	}
 }
+
+func TestACallSeesNothingThatAnotherLeftOutsideItsData(t *testing.T) {
+	// It raises the byte at 9, and emits that as a digit.
+	const raise = "\x41\x09\x41\x09\x2d\x00\x00\x41\x01\x6a\x3a\x00\x00" + "\x41\x00\x41\x09\x2d\x00\x00\x41\x30\x6a\x3a\x00\x00"
+	results, err := trial.Run(runningIn(t, 1, "2s", raise+emitsDigit), kinds.Builtin(), "cases", []byte(`case "four" {
+	  send "i" { values = [0, 0, 0, 0] }
+	  expect "w" { values = [1, 1, 1, 1] }
+	}`))
+	if err != nil || !results[0].Passed {
+		t.Error(results, err)
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
 	"github.com/hearthnet/bodyline/component"
@@ -26,6 +27,8 @@ const pagesPerMiB = 16
 type module struct {
 	runtime  wazero.Runtime
 	compiled wazero.CompiledModule
+	// memories has those of calls that have ended.
+	memories *sync.Pool
 }
 
 type moduleKey struct {
@@ -45,7 +48,7 @@ func load(code []byte, key moduleKey) (*module, error) {
 	ctx := context.Background()
 	// Without CloseOnContextDone a guest that spins cannot be stopped, and stalls the collector.
 	engine := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCustomSections(true).WithCloseOnContextDone(true).WithMemoryLimitPages(key.mib*pagesPerMiB))
-	m := &module{runtime: engine}
+	m := &module{runtime: engine, memories: &sync.Pool{New: func() any { return new(memory) }}}
 	shared := weak.Make(m)
 	runtime.AddCleanup(m, func(engine wazero.Runtime) {
 		modules.CompareAndDelete(key, shared)
@@ -108,8 +111,8 @@ func (m *module) fits(offered map[string]map[string]api.FunctionDefinition) erro
 	return nil
 }
 
-func (m *module) start(ctx context.Context, random *noise) (api.Module, error) {
-	return m.runtime.InstantiateModule(ctx, m.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions("_initialize").WithRandSource(random))
+func (m *module) start(ctx context.Context, random *noise, room *memory) (api.Module, error) {
+	return m.runtime.InstantiateModule(experimental.WithMemoryAllocator(ctx, room), m.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions("_initialize").WithRandSource(random))
 }
 
 // noise gives a guest its random bytes. It stops one whose time is up, since one request can take seconds.

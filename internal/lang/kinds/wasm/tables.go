@@ -26,7 +26,7 @@ const (
 var errNotAModule = errors.New("not a WebAssembly module that can run here")
 
 // bound returns the module with what wazero's own limits lack: a maximum on every table, and a look
-// at the clock in calls.
+// at the clock in calls. It also joins its data.
 func bound(code []byte) ([]byte, error) {
 	sections, found := bytes.CutPrefix(code, []byte(preamble))
 	if !found {
@@ -34,6 +34,7 @@ func bound(code []byte) ([]byte, error) {
 	}
 	bounded, in := append(make([]byte, 0, len(code)), preamble...), wire.NewReader(sections)
 	var imported, types int
+	named := false
 	for in.More() {
 		id, section := in.Uint(), in.Bytes()
 		if in.Err() != nil {
@@ -50,6 +51,12 @@ func bound(code []byte) ([]byte, error) {
 			section, _ = withEntry(section, string(wire.AppendUints(nil, uint64(types))))
 		case tableSection:
 			section, err = boundTables(section)
+		case dataCountSection:
+			named = true
+		case dataSection:
+			if !named {
+				section = joinData(section)
+			}
 		case codeSection:
 			section, err = boundCalls(section, imported)
 			section, _ = withEntry(section, checkBody)

@@ -79,7 +79,8 @@ func (p *processor) Process(ctx component.Context, _ int, v component.Value) err
 	return p.run(&call{processor: p, Given: given, ctx: ctx})
 }
 
-// run gives the call a guest of its own. One that was used before would bring what other calls left in it.
+// run gives the call a guest of its own. One that was used before would bring what other calls left in it,
+// and a copy of one that has started would repeat the random numbers for which it has drawn a seed.
 func (p *processor) run(c *call) error {
 	defer runtime.KeepAlive(p.module)
 	runtime.LockOSThread() // whose processor time the limits count
@@ -87,7 +88,13 @@ func (p *processor) run(c *call) error {
 	starting, cancel := withLimit(context.Background(), startTimeout)
 	defer cancel()
 	random := &noise{limit: starting, source: randomSource(c.ctx)}
-	guest, err := p.module.start(starting, random)
+	room := p.module.memories.Get().(*memory)
+	defer func() {
+		if cap(room.bytes) <= keptMemoryBytes {
+			p.module.memories.Put(room)
+		}
+	}()
+	guest, err := p.module.start(starting, random, room)
 	if errors.Is(err, context.Canceled) {
 		return fmt.Errorf("the module did not start within %v", startTimeout)
 	} else if err != nil {
