@@ -22,7 +22,7 @@ const (
 	manySeats, seatsGCPercent = 100, 25
 	// It has room for seatHeap for each home, so it need not collect again and again while a start fills that.
 	seatHeap = 448 << 10
-	// A heap may double up to cheapGarbage, however little a collection costs.
+	// A heap may double up to cheapGarbage, however little a collection costs. It is also the most for each Body.
 	cheapGarbage = 32 << 20
 	// leastGCPeriod spaces the collections of a busy host. Each slows its loops while it lasts.
 	leastGCPeriod = 300 * time.Millisecond
@@ -32,7 +32,8 @@ const (
 	// The heap of a few Bodies has less than smallScan with pointers.
 	smallScan = 8 << 20
 	// Such a heap nears boardHeap only while checkpoints overlap. It is squeezed for that moment, which would set the host's peak.
-	boardHeap, squeezedGCPercent = 72 << 20, 20
+	// That also costs rate, so it is done only if the process may have less than boardMemory. See journal/collector.md.
+	boardHeap, squeezedGCPercent, boardMemory = 72 << 20, 20, 512 << 20
 	// Collections less than burstGap apart are a burst, and it is over after calm without one.
 	burstGap = time.Second
 	calm     = 3 * time.Second
@@ -119,7 +120,7 @@ func retune(p pacing) {
 	if span, total := time.Since(p.at), allocated(); span >= time.Second {
 		p.rate, p.at, p.total = float64(total-p.total)/span.Seconds(), time.Now(), total
 	}
-	percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), p.rate)
+	percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), p.rate, host.Seats(), debug.SetMemoryLimit(-1))
 	frugal := host.RemoteSeats() >= manySeats
 	if frugal {
 		percent = frugalGCPercent(heap[0].Value.Uint64(), host.RemoteSeats())
@@ -157,7 +158,7 @@ func frugalGCPercent(live uint64, seats int) int {
 
 // gcPercent allows garbage in proportion to what collecting costs. That grows with the part of the
 // heap that has pointers, which large values do not, and with the rate of allocation.
-func gcPercent(live, scanned uint64, rate float64) int {
+func gcPercent(live, scanned uint64, rate float64, seats int, limit int64) int {
 	if live == 0 { // nothing is known before the first collection
 		return 100
 	}
@@ -168,7 +169,11 @@ func gcPercent(live, scanned uint64, rate float64) int {
 	if scanned >= 2*smallScan { // The parser alone takes a heap past smallScan for a moment.
 		garbage = max(garbage, 2*scanned)
 	}
-	if scanned < smallScan && live < boardHeap && live+live/100*leastGCPercent > boardHeap {
+	// One large Body must fit a board, whereas many small ones with the same heap have a server.
+	if seats > 0 {
+		garbage = min(garbage, uint64(seats)*cheapGarbage)
+	}
+	if limit < boardMemory && scanned < smallScan && live < boardHeap && live+live/100*leastGCPercent > boardHeap {
 		return squeezedGCPercent
 	}
 	percent := 100 * garbage / live

@@ -8,23 +8,29 @@ import (
 )
 
 func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
+	const board, server = 384 << 20, 12 << 30
 	for _, c := range []struct {
 		name          string
 		live, scanned uint64
 		rate          float64
+		seats         int
+		limit         int64
 		want          int
 	}{
-		{"before the first collection", 0, 1 << 20, 0, 100},
-		{"a small host", 8 << 20, 2 << 20, 10e6, 100},
-		{"the same as it loads a program", 10 << 20, 9 << 20, 0, 100},
-		{"a small host at its peak", 32 << 20, 4 << 20, 800e6, 100},
-		{"the same amid two checkpoints", 56 << 20, 4 << 20, 800e6, 20},
-		{"some quiet Bodies", 100 << 20, 50 << 20, 1e6, 100},
-		{"the same Bodies when busy", 100 << 20, 50 << 20, 100e6, 500},
-		{"many Bodies", 400 << 20, 400 << 20, 800e6, 200},
-		{"large values", 400 << 20, 4 << 20, 200e6, 50},
+		{"before the first collection", 0, 1 << 20, 0, 0, board, 100},
+		{"a small host", 8 << 20, 2 << 20, 10e6, 1, board, 100},
+		{"the same as it loads a program", 10 << 20, 9 << 20, 0, 1, board, 100},
+		{"a small host at its peak", 32 << 20, 4 << 20, 800e6, 1, board, 100},
+		{"the same amid two checkpoints", 56 << 20, 4 << 20, 800e6, 1, board, 20},
+		{"the same with memory to spare", 56 << 20, 4 << 20, 800e6, 1, server, 50},
+		{"one large program", 32 << 20, 20 << 20, 60e6, 1, server, 100},
+		{"some quiet Bodies", 100 << 20, 50 << 20, 1e6, 60, server, 100},
+		{"the same Bodies when busy", 100 << 20, 50 << 20, 100e6, 60, server, 500},
+		{"many Bodies", 400 << 20, 400 << 20, 800e6, 500, server, 200},
+		{"a fleet's clients", 400 << 20, 400 << 20, 800e6, 0, server, 200},
+		{"large values", 400 << 20, 4 << 20, 200e6, 1, server, 50},
 	} {
-		if got := gcPercent(c.live, c.scanned, c.rate); got != c.want {
+		if got := gcPercent(c.live, c.scanned, c.rate, c.seats, c.limit); got != c.want {
 			t.Errorf("%s: %d%%, want %d%%", c.name, got, c.want)
 		}
 	}
