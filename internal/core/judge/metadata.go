@@ -180,6 +180,8 @@ func (b *Metadata) Judge(term uint64, rec []byte) (record.Result, *record.Reject
 		return b.applyAcks(r.Rest())
 	case record.KindBrokerStep:
 		return record.Result{}, b.applyBrokerStep(&r)
+	case record.KindStamp:
+		return record.Result{}, b.applyStamp(&r)
 	case former.KindPiece:
 		return record.Result{}, b.applyPiece(term, &r)
 	case former.KindUnwrap:

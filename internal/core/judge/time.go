@@ -4,8 +4,22 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
+
+func (b *Metadata) applyStamp(r *wire.Reader) *record.Rejection {
+	at := r.Int()
+	if r.Err() != nil || r.More() {
+		return record.ErrMalformed
+	}
+	if rejection := b.requireVersion(record.StampsSince); rejection != nil {
+		return rejection
+	}
+	b.Time = at
+	return nil
+}
 
 // IsOverdue reports whether a component may have a timer that is due.
 func (b *Metadata) IsOverdue(c int) bool {

@@ -2,10 +2,10 @@ package leader
 
 import (
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -53,12 +53,12 @@ func askAndEnter(t *testing.T, join string) {
 		t.Fatal("the question was not answered")
 	}
 	env, barrier := l.member.Env.(*coretest.Env), record.Command{Barrier: &struct{}{}}
-	env.Clock += time.Millisecond
+	env.Clock += timing.StampTime / 2
 	next := stamp(barrier)
 	if next <= told {
 		t.Errorf("the join was told that all has entered through %d, and then a record has %d", told, next)
 	}
-	if env.Clock += time.Millisecond; stamp(barrier) != next {
-		t.Error("one answer has ended two entries")
+	if env.Clock += timing.StampTime / 2; stamp(barrier) != next {
+		t.Error("one answer has moved the time twice")
 	}
 }

@@ -24,6 +24,8 @@ type proposer struct {
 	entry      draft
 	flowedAt   time.Duration
 	entryBegan time.Duration
+	// stampedAt is when the open entry got its present time.
+	stampedAt time.Duration
 	// lastRecords were in the last entry, and so are a guess at the next.
 	lastRecords int
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
@@ -62,12 +64,17 @@ func (w *waiter) absorb(next *waiter) bool {
 
 // append adds a record to the log if the speculative state accepts it. The record must not change afterwards.
 func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection) {
-	m := l.member
 	l.endLingering()
 	l.keepStampFresh(rec)
 	if l.entry.size >= entryBytes || l.entry.size > packedHere && l.entry.size+len(rec) >= record.MostPackedBytes {
 		l.close()
 	}
+	return l.addRecord(rec, w)
+}
+
+// addRecord is append for the entry as it stands.
+func (l *Leader) addRecord(rec []byte, w waiter) (record.Result, *record.Rejection) {
+	m := l.member
 	if l.entry.size == 0 {
 		l.speculative.Time = l.clock.BodyTime(l.speculative)
 	}
@@ -79,7 +86,7 @@ func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection)
 	opens := l.entry.size == 0
 	if opens {
 		l.entry = draft{time: began, keepFrom: l.keepFrom, records: make([][]byte, 0, l.lastRecords)}
-		l.entryBegan = m.Now
+		l.entryBegan, l.stampedAt = m.Now, m.Now
 	}
 	l.entry.add(rec)
 	if len(l.waiters) == 0 {
@@ -95,21 +102,33 @@ func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection)
 	return result, nil
 }
 
-// keepStampFresh sees that the next record's time is at most HoldTime old, which is all that runners allow for.
-// After a pause, both the open entry and the round itself may be older than what has arrived since.
-// Steps and acknowledgements may join the older entry of a crowded host, since no component sees their time.
+// keepStampFresh sees that the next record's time is no older than record.StampAge, which is all that runners allow for.
+// Both the open entry and the round itself may be older than what has arrived since.
+// Steps and acknowledgements may have an older time, since no component sees it.
 func (l *Leader) keepStampFresh(rec []byte) {
-	stamped := l.member.Now
+	m, version := l.member, l.speculative.View.Version
+	began, stamped := m.Now, m.Now
 	if l.entry.size > 0 {
-		stamped = l.entryBegan
+		began, stamped = l.entryBegan, l.stampedAt
 	}
-	seen := len(rec) == 0 || rec[0] != record.KindStep && rec[0] != record.KindAcks
-	if now := l.member.Env.Now(); now-stamped > timing.HoldTime || seen && l.stampSpent {
-		l.member.Now = now
-		if l.ProposeIfRipe(); seen {
-			l.stampSpent = false
-			l.close()
+	now, seen := m.Env.Now(), len(rec) == 0 || rec[0] != record.KindStep && rec[0] != record.KindAcks
+	overdue, stale := now-began > timing.HoldTime, seen && (l.stampSpent || now-stamped > record.StampAge(version))
+	if !overdue && !stale {
+		return
+	}
+	if m.Now = now; overdue {
+		l.ProposeIfRipe()
+	}
+	if !seen {
+		return
+	}
+	if l.stampSpent = false; overdue || version < record.StampsSince {
+		l.close()
+	} else if l.entry.size > 0 {
+		if _, rejection := l.addRecord(record.Stamp(l.clock.BodyTime(l.speculative)), waiter{}); rejection != nil {
+			l.fail(rejection.Reason)
 		}
+		l.stampedAt = now
 	}
 }
 

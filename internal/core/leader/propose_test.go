@@ -70,6 +70,29 @@ func TestARecordIsNotStampedWithTheTimeBeforeAPause(t *testing.T) {
 	}
 }
 
+// A timer allows only for StampTime, but to end the entry that often would cost each wave a second commit.
+func TestTheTimeMovesOnWithinAnEntry(t *testing.T) {
+	l := solo(t)
+	l.clock.Lead(l.speculative, 1)
+	stamp := func() int64 {
+		_, _ = l.append(l.speculative.Encode(record.Command{Barrier: &struct{}{}}), waiter{})
+		return l.speculative.Time
+	}
+	began := stamp()
+	l.member.Env.(*coretest.Env).Clock += 2 * timing.StampTime
+	if passed := time.Duration(stamp() - began); passed != 2*timing.StampTime {
+		t.Errorf("the second record is stamped %v after the first", passed)
+	}
+	l.saved.Apply(l.saved.Index+1, l.saved.Term, l.takeEntry(), func(_ record.Result, rejection *record.Rejection) {
+		if rejection != nil {
+			t.Error(rejection.Reason)
+		}
+	})
+	if l.saved.Time != l.speculative.Time || len(l.waiters) != 3 {
+		t.Errorf("a replica has the time %d after %d records, and the leader %d", l.saved.Time, len(l.waiters), l.speculative.Time)
+	}
+}
+
 func TestACrowdedLeaderWaitsLongerForStepsButStampsNothingElseEarly(t *testing.T) {
 	l := solo(t)
 	l.clock.Lead(l.speculative, 1)

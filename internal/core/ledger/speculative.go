@@ -55,7 +55,7 @@ func (t *Speculative) Apply(record []byte) (record.Result, *record.Rejection) {
 	}
 	t.entryBytes += len(record)
 	result, rejection := t.Judge(t.term, record)
-	if rejection == nil {
+	if t.entryTime = t.Time; rejection == nil {
 		t.noteAccepted(record)
 	}
 	if t.downUntil.At == 0 && t.View.Plan.Term == t.term {

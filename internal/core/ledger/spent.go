@@ -39,7 +39,7 @@ func (t *Speculative) noteAccepted(rec []byte) {
 		if n := len(p.chunks) - 1; n >= 0 && p.chunks[n].Record == p.records && t.digests(rec) {
 			p.chunks = slices.Delete(p.chunks, n, n+1)
 		}
-	case kind != record.KindStep && kind != record.KindAcks:
+	case kind != record.KindStep && kind != record.KindAcks && kind != record.KindStamp:
 		p.whole = true
 	}
 	p.records++

@@ -8,4 +8,5 @@ const (
 	KindCommand    = 9
 	KindStep       = 10
 	KindBrokerStep = 11
+	KindStamp      = 12
 )

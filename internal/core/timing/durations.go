@@ -111,6 +111,8 @@ const (
 	// RideTime the longest that it waits for values that may or may not come.
 	HoldTime = 50 * time.Millisecond
 	RideTime = 5 * time.Millisecond
+	// StampTime is the longest that the leader gives new values the same time.
+	StampTime = 500 * time.Microsecond
 	// LingerTime is the longest that an unhurried command waits for another record's commit.
 	LingerTime = 2 * time.Second
 	// UnwatchDelay is how long a stream stays written for a tap that may be coming back.
