@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -24,7 +25,12 @@ type draft struct {
 	buffer  []byte
 	touched []*unit
 	wave    wave
+	// payloads has those that sources have parsed in the round.
+	payloads payload.Trees
 }
+
+// Payloads lets the sources that get the same message share one parse of it.
+func (c *call) Payloads() *payload.Trees { return &c.runner.payloads }
 
 // A Runner has a draft only during a round. All share the same few, which so stay in the processor's cache.
 var spareDrafts = sync.Pool{New: func() any { return new(draft) }}
@@ -38,6 +44,7 @@ func (d *draft) giveBack() {
 		d.buffer, d.wave.rows = nil, nil
 	}
 	d.step.Reset()
+	d.payloads.Reset()
 	clear(d.touched)
 	d.buffer, d.touched, d.wave = d.buffer[:0], d.touched[:0], wave{rows: d.wave.rows, runs: d.wave.runs}
 	spareDrafts.Put(d)

@@ -30,6 +30,11 @@ var errNotUTF8 = errors.New("it is not UTF-8 text")
 // Read reads data as type t. A path leads to a part of it first, by keys and list positions.
 // Times without an offset are in the location of now. Of two that the clocks show alike, the one nearer to now is meant.
 func Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Value, error) {
+	return (*Trees)(nil).Read(t, data, now, path...)
+}
+
+// Read is the package's, and parses data only if it has no tree for that yet. data must not change until Reset.
+func (ts *Trees) Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Value, error) {
 	whole := len(path) == 0
 	if whole && t.Required().Kind() == value.KindBytes {
 		return value.Bytes(data), nil
@@ -38,7 +43,7 @@ func Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Valu
 	if whole && t.Required().Kind() == value.KindString && !bytes.HasPrefix(data, []byte(`"`)) {
 		return readNode(t, textNode(wire.View(data)), now, nil)
 	}
-	n, err := parse(data)
+	n, err := ts.of(data)
 	if err != nil {
 		return value.Value{}, err
 	}
@@ -89,27 +94,43 @@ func (r *reading) descend(t *value.Type, n node, path []string) (value.Value, er
 		return r.convert(t, n)
 	}
 	step := path[0]
-	position, notPosition := strconv.Atoi(step)
-	inner := null
-	switch {
-	case n.is(jx.Array) && notPosition != nil:
-		return value.Value{}, fmt.Errorf("want an object with %q, got a list", step)
-	case n.is(jx.Array) || n.is(jx.Object):
-		for i, part := range n.parts {
-			if n.is(jx.Array) && i == position || n.is(jx.Object) && part[0].key == step {
-				inner = part
-			}
-		}
-	case step == "0":
-		inner = n // a meter with one channel sends a number where others send a list
-	case !nothing(n) && notPosition != nil:
-		return value.Value{}, fmt.Errorf("want an object with %q, got %s", step, n.describe())
+	inner, err := n.partAt(step)
+	if err != nil {
+		return value.Value{}, err
 	}
 	v, err := r.descend(t, inner, path[1:])
 	if err != nil {
 		err = value.AtField(step, err)
 	}
 	return v, err
+}
+
+// partAt returns what one step of a path leads to, which is null if that is missing.
+func (n node) partAt(step string) (node, error) {
+	inner := null
+	if n.is(jx.Object) {
+		for _, part := range n.parts {
+			if part[0].key == step {
+				inner = part
+			}
+		}
+		return inner, nil
+	}
+	switch position, notPosition := strconv.Atoi(step); {
+	case n.is(jx.Array) && notPosition != nil:
+		return nil, fmt.Errorf("want an object with %q, got a list", step)
+	case n.is(jx.Array):
+		for i, part := range n.parts {
+			if i == position {
+				inner = part
+			}
+		}
+	case step == "0":
+		inner = n // a meter with one channel sends a number where others send a list
+	case !nothing(n) && notPosition != nil:
+		return nil, fmt.Errorf("want an object with %q, got %s", step, n.describe())
+	}
+	return inner, nil
 }
 
 // nothing reports whether n is one of the ways in which devices say that they have no reading.

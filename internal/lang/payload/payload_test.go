@@ -2,6 +2,8 @@ package payload
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -132,17 +134,37 @@ func FuzzRead(f *testing.F) {
 	for _, c := range cases {
 		f.Add([]byte(c.data), c.typ, c.path)
 	}
+	var trees Trees
 	f.Fuzz(func(t *testing.T, data []byte, typeText, path string) {
 		typ, err := value.ParseType(typeText)
 		if err != nil {
 			return
 		}
-		if v, err := Read(typ, data, now, steps(path)...); err == nil {
+		v, err := Read(typ, data, now, steps(path)...)
+		for range 2 {
+			if shared, why := trees.Read(typ, slices.Clone(data), now, steps(path)...); !shared.Equal(v) || fmt.Sprint(why) != fmt.Sprint(err) {
+				t.Fatalf("%q reads otherwise from a tree that is kept: %v, and not %v", data, why, err)
+			}
+		}
+		if err == nil {
 			if err := typ.Check(v); err != nil {
 				t.Fatalf("%q was read as something that is no %s: %v", data, typ, err)
 			}
 		}
 	})
+}
+
+func TestAPayloadIsParsedOnceForAllItsReaders(t *testing.T) {
+	var trees Trees
+	for n := range 3 * mostTokens { // through several that fill it
+		data := fmt.Appendf(nil, `{"a":%d,"b":%d}`, n, -n)
+		a, _ := trees.Read(value.IntType, data, now, "a")
+		tokens := len(trees.tokens)
+		b, _ := trees.Read(value.IntType, slices.Clone(data), now, "b")
+		if a.Int() != int64(n) || b.Int() != int64(-n) || tokens == 0 || len(trees.tokens) != tokens || cap(trees.tokens) > mostTokens+sharedBytes+1 {
+			t.Fatalf("%s gave %d and %d, with %d and then %d tokens of %d", data, a.Int(), b.Int(), tokens, len(trees.tokens), cap(trees.tokens))
+		}
+	}
 }
 
 func BenchmarkRead(b *testing.B) {

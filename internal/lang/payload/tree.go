@@ -68,8 +68,11 @@ func (n node) fields() map[string]node {
 var bareNothing = pattern.Lazy(`"(?:[^"\\]|\\.)*"|` + noReading)
 
 // parse reads JSON, or else takes data as bare text. The tree shares its memory.
-func parse(data []byte) (node, error) {
-	n, err := parseJSON(data)
+func parse(data []byte) (node, error) { return parseInto(nil, data) }
+
+// parseInto is parse for a short text, in the spare room of an empty node. Without any room, the text may be long.
+func parseInto(room node, data []byte) (node, error) {
+	n, err := parseJSON(room, data)
 	switch {
 	case err == nil || errors.Is(err, value.ErrTooManyItems) && json.Valid(data):
 		return n, err
@@ -80,7 +83,7 @@ func parse(data []byte) (node, error) {
 	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
 		return nil, fmt.Errorf("invalid JSON: %w", err)
 	}
-	return parseJSON(data)
+	return parseJSON(room, data)
 }
 
 func quoteNothing(match []byte) []byte {
@@ -121,12 +124,15 @@ type parser struct {
 
 var errNotJSON = errors.New("it is not JSON")
 
-func parseJSON(data []byte) (node, error) {
-	items, keys := countItems(data)
-	if items+keys > value.MaxItems {
-		return nil, value.ErrTooManyItems
+func parseJSON(room node, data []byte) (node, error) {
+	if cap(room) == 0 {
+		items, keys := countItems(data)
+		if items+keys > value.MaxItems {
+			return nil, value.ErrTooManyItems
+		}
+		room = make(node, 0, 1+items)
 	}
-	p := parser{tokens: make(node, 0, 1+items)}
+	p := parser{tokens: room}
 	p.ResetBytes(data)
 	err := p.read(nil)
 	if err == nil && p.Skip() != io.EOF { //nolint:errorlint // A wrapped one is the end of something more.

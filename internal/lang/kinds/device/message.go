@@ -123,7 +123,11 @@ func (r *Reader) Read(ctx component.Context, m Message, vars ...component.Value)
 
 // ReadData is Read for a payload alone, which must not change afterwards.
 func (r *Reader) ReadData(ctx component.Context, data []byte, vars ...component.Value) error {
-	v, err := payload.Read(r.Typ, data, ctx.Now().In(r.zone), r.Path...)
+	var trees *payload.Trees
+	if host, shares := ctx.(interface{ Payloads() *payload.Trees }); shares {
+		trees = host.Payloads()
+	}
+	v, err := trees.Read(r.Typ, data, ctx.Now().In(r.zone), r.Path...)
 	switch {
 	case r.skipMissing && errors.Is(err, payload.ErrMissing):
 		return nil
