@@ -85,9 +85,7 @@ type Broker struct {
 	// families has the outputs among them, by kin, and lineups the inputs.
 	families [][]*session
 	lineups  []*lineup
-	// feeds holds what the step gives to inputs. Their values lie in fed, which is borrowed.
-	feeds []record.BrokerFeed
-	fed   []byte
+	intake   intake
 	// admitted is for Admit.
 	admitted int64
 	rests    []rest
@@ -263,8 +261,7 @@ func (b *Broker) cut() *Proposal {
 	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports, Missed: b.missed, Unsure: b.unsure}
 	b.changed, b.reports, b.missed, b.unsure, b.stepDue, b.unhurried, b.movedNow = nil, nil, nil, nil, timing.Never, 0, 0
 	defer wire.GiveBack(writes)
-	defer wire.GiveBack(b.fed)
-	b.cutPorts(&step)
+	defer wire.GiveBack(b.cutPorts(&step))
 	awaits := len(step.Feeds) > 0 && len(step.Takes) == 0
 	return &Proposal{broker: b, news: news, Record: step.Record(), AwaitsProgram: awaits, Feeds: len(step.Feeds), Saved: func() {
 		for _, n := range news {

@@ -11,7 +11,7 @@ import (
 // canWrite reports whether the connection or inbox can take more.
 func (b *Broker) canWrite(s *session) bool {
 	if s.Port != nil {
-		return len(b.fed) < stepFedBytes && (b.takes(s.Port) || b.mayAdvance(s))
+		return b.intake.bytes < stepFedBytes && (b.takes(s.Port) || b.mayAdvance(s))
 	}
 	if b.isHeld(s) || s.Successor != nil {
 		return false

@@ -3,13 +3,10 @@ package broker
 import (
 	"cmp"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Messages enter the program in the order in which they came, also between the inputs of a lineup, and with the times at which they did.
@@ -74,56 +71,41 @@ func (s *session) turnOf(it *item) uint64 {
 // FedThrough is a time up to which every message for a component has entered that is about to. Its later timers must wait for the rest.
 func (b *Broker) FedThrough(c int) int64 { return b.enteredThrough(c, b.mayAdvance) }
 
-// Only mostForkedFeeds messages of a step get times of their own, since each then takes the room of a chunk.
-const mostForkedFeeds = 64
+// Only mostForkedTurns messages of a step get times of their own, since each time takes room.
+const mostForkedTurns = 64
 
-// feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
+// nextTurn returns the time at which an item enters. The program orders the values of different inputs only by their times,
 // so each change of input takes at least a judge.TurnStep.
-func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
-	meta := b.program.Metadata()
-	next := record.BrokerFeed{Inbox: p.stream, Time: b.facts.Stamp, Age: int64(it.waited)}
+func (b *Broker) nextTurn(p *port, it *item) int64 {
+	meta, at := b.program.Metadata(), b.facts.Stamp
 	if it.arrived != (view.Noted{}) {
-		next.Time = min(next.Time, meta.Corrected(it.arrived))
+		at = min(at, meta.Corrected(it.arrived))
 	}
 	least := meta.Corrected(p.lineup.fedAt())
 	if l := p.lineup; l.unnoted > 0 { // Each of those has taken at most one turn.
-		least, l.unnoted = min(max(least, next.Time)+judge.TurnStep*int64(l.unnoted), b.facts.Stamp), 0
+		least, l.unnoted = min(max(least, at)+judge.TurnStep*int64(l.unnoted), b.facts.Stamp), 0
 	}
-	if p != p.lineup.last || p.forks && len(b.feeds) < mostForkedFeeds {
+	if p != p.lineup.last || p.forks && b.intake.turns < mostForkedTurns {
 		least += judge.TurnStep
 	}
-	next.Time = max(next.Time, least)
-	p.lineup.last, p.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
-	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time || b.feeds[n-1].Age != next.Age {
-		b.feeds = append(b.feeds, next)
-		b.store.effort += b.mostEffort() / stepFeeds
-	}
-	return &b.feeds[len(b.feeds)-1]
+	at = max(at, least)
+	p.lineup.last, p.fedAt = p, view.Noted{At: at, Epoch: meta.View.Plan.Epoch}
+	return at
 }
 
-// feed adds a message to an input's inbox, as a value of the type shape.BrokerInbox.
+// feed adds a message to an input's inbox.
 func (b *Broker) feed(p *port, it *item) {
-	message := b.messageIn(it)
-	const null, present = 0, 1 // how an optional field starts
-	value := wire.Borrow()
-	switch {
-	case len(message.Payload) > shape.MaxPayloadBytes:
-		value = wire.AppendBytes(wire.AppendBool(append(value, null, present), true), "")
-	case utf8.Valid(message.Payload):
-		value = wire.AppendBytes(append(value, null, null), message.Payload)
-	default:
-		value = wire.AppendBytes(append(wire.AppendBytes(append(value, present), message.Payload), null), "")
+	in := &b.intake
+	if in.message != it.id || in.values == nil {
+		in.encode(it.id, b.messageIn(it))
 	}
-	value = wire.AppendBytes(append(value, present), message.Topic)
-	if b.fed == nil {
-		b.fed = wire.Borrow()
+	size, turns := len(in.last), in.turns
+	if in.add(p, b.nextTurn(p, it), int64(it.waited), b.facts.View.Version >= record.GapsSince) {
+		b.store.effort += b.mostEffort() / stepFeeds
+	} else if in.turns > turns {
+		b.store.effort += b.mostEffort() / stepTurns
 	}
-	last := b.feedFor(p, it)
-	start := len(b.fed) - len(last.Values)
-	b.fed = wire.AppendBytes(b.fed, value)
-	last.Values, last.Count = b.fed[start:], last.Count+1
-	b.store.effort += len(value)
-	p.overdraft, p.fed = p.overdraft+len(value), p.fed+1
-	wire.GiveBack(value)
+	b.store.effort += size
+	p.overdraft, p.fed = p.overdraft+size, p.fed+1
 	b.hurry()
 }

@@ -64,7 +64,8 @@ const (
 	// A step gives inputs no more once it has given them stepFedBytes.
 	stepFedBytes = 4 << 20
 	// Each part of it makes about stepFeeds at most, so that a runner can keep up. See journal/bugs/two-inputs-take-much-memory.md.
-	stepFeeds = 128
+	// Within those, it makes about stepTurns.
+	stepFeeds, stepTurns = 128, 2048
 	// Acknowledgements wait for another event's commit for lingerTime, or until there are lingerEvents.
 	lingerTime   = 500 * time.Millisecond
 	lingerEvents = 256

@@ -1,7 +1,10 @@
 package broker
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // meetingInputs is a program whose two inputs lead to one gate, and always have room.
@@ -44,6 +48,19 @@ func (r *rig) rewriteInputs(change func(*session)) {
 	r.commit()
 }
 
+// inTurns splits a step's feeds where their times change, and puts those parts in the order of the times.
+func inTurns(feeds []record.BrokerFeed) (turns []record.BrokerFeed) {
+	for _, feed := range feeds {
+		for count, at := range feed.Times {
+			rest := wire.Skip(feed.Values, count)
+			turns = append(turns, record.BrokerFeed{Inbox: feed.Inbox, Count: count, Values: feed.Values[:len(feed.Values)-len(rest)], Time: at})
+			feed.Values = rest
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b record.BrokerFeed) int { return cmp.Compare(a.Time, b.Time) })
+	return turns
+}
+
 // replayThroughElections has a new leader follow each step that feeds an input. It returns the feeds that were saved.
 // leave changes what each leader has stored of an input.
 func replayThroughElections(r *rig, count int, leave func(*session)) (feeds []record.BrokerFeed) {
@@ -68,7 +85,7 @@ func replayThroughElections(r *rig, count int, leave func(*session)) (feeds []re
 		for _, feed := range step.Feeds {
 			program.meta.Flows[feed.Inbox].Head += uint64(feed.Count)
 		}
-		if feeds = append(feeds, step.Feeds...); len(step.Feeds) > 0 {
+		if feeds = append(feeds, inTurns(step.Feeds)...); len(step.Feeds) > 0 {
 			r.rewriteInputs(leave)
 			r.tick(time.Second)
 			r.facts.Stamp = r.facts.Time
@@ -88,6 +105,28 @@ func TestALeaderAfterOneOfTheEarlierReleaseDoesSoToo(t *testing.T) {
 	checkReplayTimes(t, 5, 2*formerMessages+replayed, func(s *session) { s.HeardAt, s.landed = view.Noted{}, 0 })
 }
 
+func TestAnInputsMessagesShareAFeedThoughOthersComeBetween(t *testing.T) {
+	var in intake
+	ports := [2]port{{stream: 1}, {stream: 2}}
+	for n := range 100 {
+		in.encode(uint64(n+1), message{Topic: "t", Payload: []byte{byte(n)}})
+		for i := range ports {
+			in.add(&ports[i], int64(1+2*n+i), 0, true)
+			ports[i].fed++
+		}
+	}
+	feeds, _ := in.cut()
+	turns := inTurns(feeds)
+	if len(feeds) != 2 || len(turns) != 200 {
+		t.Fatalf("%d feeds have %d turns", len(feeds), len(turns))
+	}
+	for n, turn := range turns {
+		if turn.Time != int64(1+n) || turn.Inbox != 1+n%2 || turn.Values[4] != byte(n/2) {
+			t.Fatalf("turn %d is %+v", n, turn)
+		}
+	}
+}
+
 const replayed = 100
 
 // checkReplayTimes lets a new leader skip so many turns.
@@ -103,6 +142,9 @@ func checkReplayTimes(t *testing.T, at version.Number, skipped int64, leave func
 	for n := 1; n < count; n++ {
 		if gap := feeds[n].Time - feeds[n-1].Time; gap < judge.TurnStep || gap > (1+skipped)*judge.TurnStep {
 			t.Fatalf("message %d is dated %d ns after the one before it", n, gap)
+		}
+		if topic := fmt.Appendf(nil, "%c/%d", 'a'+n%2, n); !bytes.HasSuffix(feeds[n].Values, topic) {
+			t.Fatalf("turn %d has %q", n, feeds[n].Values)
 		}
 	}
 	for _, s := range readSessions(&r.broker.store) {

@@ -46,10 +46,11 @@ type port struct {
 	Heard []heard `json:"heard,omitempty"`
 
 	component, stream int
-	// lineup is an input's, and fedAt the time of its last message. fed counts those of this step.
+	// lineup is an input's, and fedAt the time of its last message. fed counts those of this step, whose last is in the intake's feed.
 	lineup *lineup
 	fedAt  view.Noted
 	fed    uint64
+	feed   int
 	// recital is set while an input gets its retained messages.
 	recital *recital
 	// topics, for an output that has kin, has those of the values that it last read.
@@ -142,15 +143,16 @@ func (b *Broker) portsHaveWork() bool {
 	}) || slices.ContainsFunc(b.rests, b.isOver) || slices.ContainsFunc(b.families, b.mayStopWaiting)
 }
 
-// cutPorts moves what the step has done to inboxes and outboxes into its record.
-func (b *Broker) cutPorts(step *record.BrokerStep) {
-	step.Feeds, b.feeds, b.fed = b.feeds, nil, nil
+// cutPorts moves what the step has done to inboxes and outboxes into its record, whose feeds lie in a borrowed buffer.
+func (b *Broker) cutPorts(step *record.BrokerStep) (borrowed []byte) {
+	step.Feeds, borrowed = b.intake.cut()
 	for _, s := range b.ports {
 		p := s.Port
 		if p.fed = 0; p.took > 0 {
 			step.Takes, p.took = append(step.Takes, record.BrokerTake{Outbox: p.stream, Through: p.took}), 0
 		}
 	}
+	return borrowed
 }
 
 func (p *port) close() {

@@ -51,7 +51,7 @@ const mostAlike = 512
 // See journal/bugs/broker-outage-keeps-old-command.md.
 func countAlike(feeds []record.BrokerFeed) (n int) {
 	for _, feed := range feeds[:min(len(feeds), mostAlike)] {
-		if feed.Time == 0 || feed.Time != feeds[0].Time || feed.Inbox != feeds[0].Inbox || len(feeds) == 1 {
+		if feed.Time == 0 || feed.Time != feeds[0].Time || feed.Inbox != feeds[0].Inbox || len(feeds) == 1 || len(feed.Gaps) > 0 {
 			break
 		}
 		if _, long := wire.SkipShort(feed.Values, len(feed.Values)); len(long) > 0 {
@@ -72,11 +72,15 @@ func (b *Metadata) addFeeds(feeds []record.BrokerFeed) {
 	for count, values := range blob.Stretches(all.Values) {
 		chunk := b.nextChunk(all.Inbox, count, values)
 		chunk.Time = cmp.Or(all.Time, chunk.Time)
-		if seq := int64(chunk.First); all.Age != 0 || len(feeds) > 1 {
+		if seq := int64(chunk.First); len(all.Gaps) > 0 {
+			chunk.Origins = make([]byte, 0, runBytes*(1+len(all.Gaps)))
+			for count, at := range all.Times {
+				chunk.Origins, chunk.Time, seq = appendFed(chunk.Origins, count, seq, at, all.Age), at, seq+int64(count)
+			}
+			b.SentAt = max(b.SentAt, chunk.Time)
+		} else if all.Age != 0 || len(feeds) > 1 {
 			for _, feed := range feeds {
-				origin := record.SavedOrigin{Origin: record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: seq}, Former: record.FormerAge{Fresh: -feed.Age}}
-				chunk.Origins = origin.AppendRun(chunk.Origins, min(count, feed.Count))
-				seq += int64(feed.Count)
+				chunk.Origins, seq = appendFed(chunk.Origins, min(count, feed.Count), seq, chunk.Time, feed.Age), seq+int64(feed.Count)
 			}
 		}
 		b.noteTurn(all.Inbox, chunk.Time)
@@ -84,10 +88,32 @@ func (b *Metadata) addFeeds(feeds []record.BrokerFeed) {
 	}
 }
 
+// runBytes is about what appendFed adds.
+const runBytes = 16
+
+// appendFed adds the origins of values that have entered at one time.
+func appendFed(origins []byte, count int, seq, at, age int64) []byte {
+	origin := record.SavedOrigin{Origin: record.Origin{Time: at, Now: at, Seq: seq}, Former: record.FormerAge{Fresh: -age}}
+	return origin.AppendRun(origins, count)
+}
+
+// hasWholeGaps reports whether a feed has no Gaps, or one between each two of its values, which then make one chunk.
+func hasWholeGaps(feed *record.BrokerFeed) bool {
+	if len(feed.Gaps) == 0 {
+		return true
+	}
+	r := wire.NewReader(feed.Gaps)
+	for range feed.Count - 1 {
+		r.Uint()
+	}
+	_, long := wire.SkipShort(feed.Values, feed.Count)
+	return feed.Time != 0 && r.Err() == nil && !r.More() && len(long) == 0
+}
+
 // fitsProgram reports whether a step touches only the streams of components that use the broker.
 func (b *Metadata) fitsProgram(step *record.BrokerStep) bool {
 	for _, feed := range step.Feeds {
-		if !b.Graph.IsBrokers(feed.Inbox) || !b.Graph.IsInbox(feed.Inbox) || !wire.Holds(feed.Values, feed.Count, shape.MaxValueBytes) {
+		if !b.Graph.IsBrokers(feed.Inbox) || !b.Graph.IsInbox(feed.Inbox) || !wire.Holds(feed.Values, feed.Count, shape.MaxValueBytes) || !hasWholeGaps(&feed) {
 			return false
 		}
 	}

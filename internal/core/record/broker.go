@@ -50,6 +50,28 @@ type BrokerFeed struct {
 	Time int64 `since:"5"`
 	// Age is how old they were by then.
 	Age int64 `since:"5"`
+	// Gaps, unless empty, has a number for each value after the first: how much later it entered than the one before.
+	Gaps []byte `since:"6"`
+}
+
+// GapsSince is the first version whose feeds may have Gaps.
+const GapsSince = 6
+
+// Times yields the feed's values in runs: how many, and when they entered.
+func (f *BrokerFeed) Times(yield func(count int, at int64) bool) {
+	count, at := 1, f.Time
+	if len(f.Gaps) == 0 {
+		count = f.Count
+	}
+	for r := wire.NewReader(f.Gaps); r.More(); count++ {
+		if gap := int64(r.Uint()); gap != 0 {
+			if !yield(count, at) {
+				return
+			}
+			count, at = 0, at+gap
+		}
+	}
+	yield(count, at)
 }
 
 // BrokerTake confirms that the broker has published an outbox's values, up to Through.
@@ -81,7 +103,7 @@ func (s *BrokerStep) EachWrite(visit func(table BrokerTable, key, value []byte))
 func (s *BrokerStep) Record() []byte {
 	size := len(s.Writes) + 32
 	for _, feed := range s.Feeds {
-		size += len(feed.Values) + 18
+		size += len(feed.Values) + len(feed.Gaps) + 20
 	}
 	rec := wire.AppendInt(append(make([]byte, 0, size), KindBrokerStep), s.Stored)
 	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)+len(s.Unsure)))
@@ -107,11 +129,15 @@ func (s *BrokerStep) Record() []byte {
 	for _, cause := range s.Missed {
 		rec = wire.AppendBytes(rec, cause)
 	}
-	if slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Age != 0 }) {
+	gaps := slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return len(feed.Gaps) > 0 })
+	if gaps || slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Age != 0 }) {
 		rec = wire.AppendBytes(rec, "") // which is no cause
 		for _, feed := range s.Feeds {
 			rec = wire.AppendInt(rec, feed.Age)
 		}
+	}
+	for i := 0; gaps && i < len(s.Feeds); i++ {
+		rec = wire.AppendBytes(rec, s.Feeds[i].Gaps)
 	}
 	return rec
 }
@@ -144,6 +170,9 @@ func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 		}
 		for i := range s.Feeds {
 			s.Feeds[i].Age = r.Int()
+		}
+		for i, gaps := 0, r.More(); gaps && i < len(s.Feeds); i++ {
+			s.Feeds[i].Gaps = r.Bytes()
 		}
 		if r.More() || len(s.Feeds) == 0 {
 			r.Fail()

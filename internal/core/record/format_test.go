@@ -34,16 +34,18 @@ func TestNoBinaryEncodingChanges(t *testing.T) {
 		encoded []byte
 		want    string
 	}{
-		"entry":         {BeginEntry(nil, 300, 2), "00ac0202"},
-		"send":          {Send{Sender: 1, TypeTag: 2, First: 4, Count: 1, Values: []byte{0}}.Append(nil), "010102040100"},
-		"send after":    {Send{Sender: 1, TypeTag: 2, First: 4, After: 3, Count: 1, Values: []byte{0}}.Append(nil), "06030102040100"},
-		"acks":          {Acks(nil).Add("o", 1, 2).Record(), "08016f0102"},
-		"step":          {fullStep().Append(nil), "0a0102030401012a06013a08014e0201020176020e030203016b0003017400080102016601000a01021f08060206050170020006080a090c00070301060000016b01730401"},
-		"source's step": {(&Step{Parts: []Part{{Counts: true, Counted: []byte{'m'}}}}).Append(nil), "0a0000000000000000010000000500016d"},
-		"broker":        {(&BrokerStep{Stored: 1, Writes: AppendBrokerWrite(nil, 3, "k", []byte("v")), Reports: []string{"r"}, Feeds: []BrokerFeed{{4, 1, []byte{0}, 0, 0}}, Takes: []BrokerTake{{5, 6}}}).Record(), "0b020503016b01760101720104010100010506"},
-		"dated feed":    {(&BrokerStep{Feeds: []BrokerFeed{{4, 1, []byte{0}, 7, 0}}}).Record(), "0b0000000104010100000e"},
-		"aged feed":     {(&BrokerStep{Feeds: []BrokerFeed{{4, 1, []byte{0}, 7, 3}}, Missed: []string{"m"}}).Record(), "0b0000000104010100000e016d0006"},
-		"chunk":         {Chunk{First: 1, Count: 1, Epoch: 2, Member: 3, Time: 4, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), "0100010902050600010102030401"},
+		"entry":          {BeginEntry(nil, 300, 2), "00ac0202"},
+		"send":           {Send{Sender: 1, TypeTag: 2, First: 4, Count: 1, Values: []byte{0}}.Append(nil), "010102040100"},
+		"send after":     {Send{Sender: 1, TypeTag: 2, First: 4, After: 3, Count: 1, Values: []byte{0}}.Append(nil), "06030102040100"},
+		"acks":           {Acks(nil).Add("o", 1, 2).Record(), "08016f0102"},
+		"step":           {fullStep().Append(nil), "0a0102030401012a06013a08014e0201020176020e030203016b0003017400080102016601000a01021f08060206050170020006080a090c00070301060000016b01730401"},
+		"source's step":  {(&Step{Parts: []Part{{Counts: true, Counted: []byte{'m'}}}}).Append(nil), "0a0000000000000000010000000500016d"},
+		"broker":         {(&BrokerStep{Stored: 1, Writes: AppendBrokerWrite(nil, 3, "k", []byte("v")), Reports: []string{"r"}, Feeds: []BrokerFeed{{4, 1, []byte{0}, 0, 0, nil}}, Takes: []BrokerTake{{5, 6}}}).Record(), "0b020503016b01760101720104010100010506"},
+		"dated feed":     {(&BrokerStep{Feeds: []BrokerFeed{{4, 1, []byte{0}, 7, 0, nil}}}).Record(), "0b0000000104010100000e"},
+		"aged feed":      {(&BrokerStep{Feeds: []BrokerFeed{{4, 1, []byte{0}, 7, 3, nil}}, Missed: []string{"m"}}).Record(), "0b0000000104010100000e016d0006"},
+		"feed with gaps": {(&BrokerStep{Feeds: []BrokerFeed{{4, 2, []byte{0, 0}, 7, 0, []byte{8}}}}).Record(), "0b000000010402020000000e00000108"},
+		"stamp":          {Stamp(7), "0c0e"},
+		"chunk":          {Chunk{First: 1, Count: 1, Epoch: 2, Member: 3, Time: 4, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), "0100010902050600010102030401"},
 	} {
 		if got := hex.EncodeToString(c.encoded); got != c.want {
 			t.Errorf("a %s is now written as %s, and stored logs have %s", name, got, c.want)
