@@ -90,6 +90,8 @@ type loop struct {
 	source, keep, key, result code
 	slot, cost                int
 	of                        typ
+	// fields leads from an item to the result, if that is only a part of it.
+	fields []int
 }
 
 func (c *checker) loop(e *hclsyntax.ForExpr, want *value.Type) node {
@@ -113,7 +115,9 @@ func (c *checker) loop(e *hclsyntax.ForExpr, want *value.Type) node {
 		l.keep = c.check(e.CondExpr, value.BoolType).run
 	}
 	result := c.branch(e.CondExpr, true, e.ValExpr, wantedPart(want, ""))
-	l.of = value.ListOf(result.of)
+	if l.of = value.ListOf(result.of); position == value.IntType {
+		l.fields = fieldsOfItem(e, source.of.Elem(), result.of)
+	}
 	if e.KeyExpr != nil {
 		l.key = c.branch(e.CondExpr, true, e.KeyExpr, value.StringType).run
 		l.of = value.MapOf(result.of)
@@ -122,16 +126,39 @@ func (c *checker) loop(e *hclsyntax.ForExpr, want *value.Type) node {
 	return node{of: l.of, run: l.assemble}
 }
 
+// fieldsOfItem returns the positions of the fields in a loop such as list[*].a.b, and nil for any other.
+func fieldsOfItem(e *hclsyntax.ForExpr, item, result typ) (fields []int) {
+	each, is := e.ValExpr.(*hclsyntax.RelativeTraversalExpr)
+	if !is || e.ValVar != splatItem {
+		return nil
+	}
+	if _, is := each.Source.(*hclsyntax.AnonSymbolExpr); !is {
+		return nil
+	}
+	for _, step := range each.Traversal {
+		at, has := item.FieldIndex(StepName(step))
+		if item.Kind() != value.KindRecord || !has {
+			return nil
+		}
+		item, fields = item.Fields()[at].Type, append(fields, at)
+	}
+	if item != result {
+		return nil
+	}
+	return fields
+}
+
 // body is a loop's code in one program.
 type body struct {
 	position, item    vm.Place
 	keep, key, result *vm.Block
 	cost              int
+	fields            []int
 }
 
 func (l *loop) assemble(c *Coder) vm.Place {
 	source := l.source(c)
-	b := &body{position: c.Variable(), item: c.Variable(), cost: l.cost}
+	b := &body{position: c.Variable(), item: c.Variable(), cost: l.cost, fields: l.fields}
 	c.slots[l.slot], c.slots[l.slot+1] = b.position, b.item
 	block := func(part code) *vm.Block {
 		if part == nil {
@@ -172,7 +199,18 @@ func (b *body) list(m *vm.Machine, args []val) val {
 	source := b.source(m, args)
 	if b.keep == nil {
 		m.Make(int64(source.Len()) * vm.ItemBytes)
-		return m.Arena.List(source.Len(), func(items []val) { b.each(m, source, func(i int) { items[i] = m.Enter(b.result) }) })
+		return m.Arena.List(source.Len(), func(items []val) {
+			if b.fields == nil {
+				b.each(m, source, func(i int) { items[i] = m.Enter(b.result) })
+				return
+			}
+			for i, item := range source.Items() {
+				for _, at := range b.fields {
+					item = item.Index(at)
+				}
+				items[i] = item
+			}
+		})
 	}
 	var items []val
 	b.each(m, source, func(int) {

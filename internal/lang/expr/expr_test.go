@@ -144,6 +144,8 @@ lookup({ a = 1, b = 2.5 }, value.s, 0) → 0: float
 [for i, n in sort(value.l) : i * n if n > 1] → [2,6]: list(int)
 { for k, n in value.m : upper(k) => n / 2 } → {"A":0.5,"C":1.5}: map(float)
 value.rs[*].a → [1,2]: list(int)
+[for r in value.rs : {z = {y = r.a, x = 0}, a = 0}][*].z.y → [1,2]: list(int)
+[for r in value.rs : {z = [r.a]}][*].z[0] → [1,2]: list(int)
 distinct(concat(reverse(value.l), [1.5, 3])) → [2,1,3,1.5]: list(float)
 [first(value.l), last(value.l), slice(value.l, 1, 2)[0]] → [3,2,1]
 remove(put(put(value.m, "b", 2), "c", 0.5), "a") → {"b":2,"c":0.5}: map(float)

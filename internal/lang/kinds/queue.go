@@ -109,9 +109,28 @@ func (q *queue) oldest() time.Time {
 	return q.ctx.When(stampOf(stamps))
 }
 
-// newest spills the older items until the rest are within a weight, or one is left, and lists those. It weighs
-// them afresh, since a deploy may have widened them.
+// newest spills the older items until the rest are within a weight, or one is left, and lists those.
 func (q *queue) newest(most int64) component.Value {
+	if q.bytes*weightPerByte <= most {
+		if all := q.list(); int64(all.Size())*weightPerByte <= most {
+			return all
+		}
+	}
+	return q.weighNewest(most)
+}
+
+// list leaves out the items that are missing.
+func (q *queue) list() component.Value {
+	items := make([]component.Value, 0, q.length())
+	for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
+		_, values := q.run(n)
+		items = append(items, values...)
+	}
+	return component.List(items...)
+}
+
+// weighNewest is newest for items that may be too heavy. It weighs them afresh, since a deploy may have widened them.
+func (q *queue) weighNewest(most int64) component.Value {
 	kept, n := make([]component.Value, 0, q.length()), q.next
 	for q.bytes = 0; n > q.first; {
 		start := n - 1
@@ -149,6 +168,9 @@ func (q *queue) dropBefore(n int64) {
 		}
 	}
 }
+
+// weightPerByte is the most weight for each byte of a value's Size, which counts one for each item.
+const weightPerByte = maxWindowBytes/value.MaxItems + 2
 
 // weight is a value's size, or more if it has many tiny items, so that a window which is within
 // its bytes is also within the limit of items.
