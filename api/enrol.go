@@ -73,5 +73,7 @@ type HomeAnswer struct {
 // EnrolledHome is what a co-op's holder knows of a home, which is nothing that is sealed.
 type EnrolledHome struct {
 	Name string `json:"name"`
+	// NoCopy is set while the home does not need the co-op as a holder or standby, so that it cannot be recovered from there.
+	NoCopy bool `json:"no_copy,omitempty"`
 	Summary
 }

@@ -52,3 +52,10 @@ On three cores, no device saw a violation, and the rollout reached all thirty. S
 With `-town-seed 2` it was the same, with five dismissals. A first run never became healthy, and had no violation either. The model's visitor hangs up on its messages, which the broker rightly kept reporting, so it now comes only at the end.
 
 While homes keep failing, a rollout keeps stopping, since it cannot tell a power cut from a program that takes its hosts down.
+
+## A home without a copy
+
+An independent tester (a model) enrolled homes of one to four hosts. Each was told to keep the key to the co-op's copy, and `coop list` said `ok`, but only the home of two had one. A remote holder keeps a copy only while the home needs it for a majority, or as the standby of a chosen single holder.
+
+`enrol` now says when there is a copy and how a lone host gets one, and `coop list` names the homes that have none. `TestTheCoopSaysWhenItHasNoCopyOfAHome` failed before.
+A standby for every enrolled home would serve households better. It was not built, since it changes who may be seated in homes of three, and the co-op's cost for them, and neither has been simulated.

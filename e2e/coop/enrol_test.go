@@ -324,3 +324,20 @@ func TestAnOutageThatIsKnownToHaveLostNothingHoldsUpNoRollout(t *testing.T) {
 	Succeed(t, o.with("coop", "deploy", Sums, "--all", "--soak", "1s")...)
 	Expect(t, 0, `lost with the connections of client "lamp"`, "", o.with("losses", "--home", "oak")...)
 }
+
+func TestTheCoopSaysWhenItHasNoCopyOfAHome(t *testing.T) {
+	o := newOffice(t)
+	pi := NewDevice(t, "pi").Found("storage")
+	command, _ := enrolling(pi, o.code("elm"))
+	Expect(t, 0, "a home of one host must ask for it with `bodyline set holders one`", "", command...)
+	hasNone := func() bool {
+		return strings.Contains(Attempt(t, "", o.with("coop", "list")...).Stdout, "the co-op has no copy")
+	}
+	if !hasNone() {
+		t.Error("the list does not say that the copy is missing")
+	}
+	pi.Do("set", "holders", "one")
+	Eventually(t, "a copy", func() bool {
+		return !hasNone() && Attempt(t, "", "backup", filepath.Join(t.TempDir(), "sealed"), "--dir", o.Dir).Status == 0
+	})
+}

@@ -247,6 +247,9 @@ func (c *coopApp) showBodies(bodies []coop.Body) (err error) {
 			if b.Visit {
 				health = "VISIT: " + health
 			}
+			if b.NoCopy {
+				health += "; the co-op has no copy"
+			}
 			if b.Sealed {
 				b.Program = "(sealed)"
 			}

@@ -59,7 +59,9 @@ func showEnrolled(p *page, e *coop.Enrolled, keyFile string) {
 	if keyFile == "" {
 		keyFile = "the private key of " + e.BackupKey
 	}
-	p.line("Keep %s away from the hosts, and keep a copy. If the home is lost, nothing else opens the co-op's copy.", keyFile)
+	p.line("It is no backup: it keeps a copy only while `bodyline status` lists it as a holder or standby. That ends once three members stay on,")
+	p.line("and a home of one host must ask for it with `bodyline set holders one`. `bodyline backup schedule` serves any home.")
+	p.line("Keep %s away from the hosts, and keep a copy. If the home is lost, nothing else opens what the co-op has.", keyFile)
 	if !e.Operator.IsZero() {
 		p.line("\nOnly if you want its operator to look after the Body too, run: bodyline coop admit %s\n%s", e.Operator, allowed[api.Owner])
 	}

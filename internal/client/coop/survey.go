@@ -33,6 +33,8 @@ type Body struct {
 	Reached bool `json:"reached"`
 	// Sealed says that this is only what the co-op's holder sees, without the members' names, the program or its troubles.
 	Sealed bool `json:"sealed,omitempty"`
+	// NoCopy says that it has enrolled, but that the co-op has no copy of it.
+	NoCopy bool `json:"no_copy,omitempty"`
 	// Visit says that somebody must go there.
 	Visit bool `json:"visit,omitempty"`
 	// Versions gives the version of each member that answered, by name.
@@ -341,7 +343,7 @@ func (s *survey) fillConsents(b, last Body) {
 func (s *survey) pick(selection Selection) (picked []Body) {
 	for _, b := range s.bodies {
 		b = b.named(s.names[b.Body])
-		b.Versions, b.Visit = map[string]string{}, b.needsVisit()
+		b.Versions, b.Visit, b.NoCopy = map[string]string{}, b.needsVisit(), s.homes[b.Body].NoCopy
 		for _, member := range b.Members {
 			if version, answered := s.versions[member.Key]; answered {
 				b.Versions[member.Name] = version

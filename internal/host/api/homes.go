@@ -124,7 +124,8 @@ func (g registrar) list(r *Request) (any, error) {
 	for i, home := range enrolled {
 		if b := g.holding(home.Body); b != nil {
 			asking.Go(func() {
-				homes[i] = api.EnrolledHome{Name: home.Name, Summary: summarise(&Request{Request: r.WithContext(ctx), Body: b}, nil)}
+				self := b.View().MemberByKey(g.host.Key())
+				homes[i] = api.EnrolledHome{Name: home.Name, NoCopy: self == nil || self.ReplicaID == 0, Summary: summarise(&Request{Request: r.WithContext(ctx), Body: b}, nil)}
 			})
 		}
 	}
