@@ -104,7 +104,8 @@ Now the leader leaves it out too. Once the last page is in, the follower supplie
 A follower that lacks segments itself, or disagrees with the leader, is sent its part as before. The choice between log and snapshot still counts that part, since the follower must write it.
 Leaving the rows in place would spare that write, but the switch of areas is what makes a snapshot atomic. That was only argued.
 
-`TestAThinCopyLeavesOutWhatWasJustReplayed` was marked to fail. Sixty seeds of each story pass, and the checker reports a follower that skips the move in 1 of 30.
+`TestAThinCopyLeavesOutWhatWasJustReplayed` was marked to fail. 500 seeds of `needed-returns` pass, and 60 of the story with five holders.
+The checker reports a follower that skips the move in only 1 of 30, so `TestAThinCopyNeitherSendsNorTakesWhatItsHolderHad` compares its disk before and after. That fails without the move.
 
 ## What is left
 

@@ -80,6 +80,33 @@ func TestAThinCopyLeavesOutWhatWasJustReplayed(t *testing.T) {
 	missABacklog(t, loseAnotherDuringTheReturn)
 }
 
+func TestAThinCopyNeitherSendsNorTakesWhatItsHolderHad(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		w.linkRate, w.draining = 0, false
+		on()
+		w.wait(2 * time.Second)
+		on, stored := w.kill(back), w.leader().process.member.StoredBytes()
+		_, had := back.drive.shelf()
+		end := w.surge(2000)
+		w.await("a longer backlog", settleLimit, func() bool { return w.leader().process.member.StoredBytes() > 4*stored })
+		end()
+		w.draining = true
+		w.wait(time.Second)
+		defer w.kill(other)()
+		w.linkRate = 80 << 10 // What it had would take 7 s or more.
+		on()
+		w.requireSaveBeforeBacklog(back)
+		_, has := back.drive.shelf()
+		for flow, last := range had.saved {
+			for seq := has.gone[flow] + 1; seq <= last; seq++ {
+				if had.has(flow, seq) && !has.has(flow, seq) {
+					w.fail("the holder no longer has value %d of flow %d", seq, flow)
+				}
+			}
+		}
+	})
+}
+
 func TestAHolderThatHasMostOfTheBacklogKeepsItAndReplaysTheLog(t *testing.T) {
 	missABacklog(t, func(w *world, back, other *machine, on heal) {
 		w.linkRate = 0
