@@ -121,6 +121,8 @@ type Change struct {
 // State is an ordered key-value store. It is safe for concurrent use.
 type State interface {
 	Reader
+	// Keys is Scan without the values, which it need not read.
+	Keys(lo, hi []byte, visit func(key []byte) bool) error
 	// Write applies the changes in order, atomically, and returns once they are synced.
 	Write(changes []Change) error
 	Snapshot() Snapshot

@@ -209,7 +209,7 @@ func (c *Checkpoint) deletions(state disk.State, s streamChange) ([]disk.Change,
 	}
 	lo, hi := c.keys.path(s.folder, numberKey(s.cleared+1)), c.keys.path(s.folder, numberKey(s.floor+1))
 	var deletions []disk.Change
-	err := state.Scan(lo, hi, func(key, _ []byte) bool {
+	err := state.Keys(lo, hi, func(key []byte) bool {
 		deletions = append(deletions, disk.Change{Key: bytes.Clone(key)})
 		return len(deletions) <= maxPointDeletes
 	})

@@ -85,6 +85,10 @@ func (p *patched) Scan(lo, hi []byte, visit func(key, value []byte) bool) error 
 	return nil
 }
 
+func (p *patched) Keys(lo, hi []byte, visit func(key []byte) bool) error {
+	return p.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
+}
+
 func (p *patched) Snapshot() disk.Snapshot { return p }
 
 func (p *patched) Close() { p.base.Close() }

@@ -43,6 +43,10 @@ func (m memory) between(lo, hi []byte) (keys []string) {
 	return keys
 }
 
+func (m memory) Keys(lo, hi []byte, visit func(key []byte) bool) error {
+	return m.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
+}
+
 func (m memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 	for _, key := range m.between(lo, hi) {
 		if !visit([]byte(key), m.pairs[key]) {

@@ -262,7 +262,15 @@ func get(from pebble.Reader, key []byte) ([]byte, error) {
 	return value, nil
 }
 
-func scan(from pebble.Reader, lo, hi []byte, visit func(key, value []byte) bool) (err error) {
+func scan(from pebble.Reader, lo, hi []byte, visit func(key, value []byte) bool) error {
+	return walk(from, lo, hi, func(at *pebble.Iterator) bool {
+		value, err := at.ValueAndErr()
+		return err == nil && visit(at.Key(), value)
+	})
+}
+
+// walk reads no large value unless visit asks for it.
+func walk(from pebble.Reader, lo, hi []byte, visit func(at *pebble.Iterator) bool) (err error) {
 	if bytes.Compare(lo, hi) >= 0 {
 		return nil
 	}
@@ -272,8 +280,7 @@ func scan(from pebble.Reader, lo, hi []byte, visit func(key, value []byte) bool)
 	}
 	defer func() { err = readFailure(iterator.Close()) }() // Close returns any earlier error
 	for more := iterator.First(); more; more = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil || !visit(iterator.Key(), value) {
+		if !visit(iterator) {
 			break
 		}
 	}

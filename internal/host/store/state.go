@@ -177,6 +177,14 @@ func (r *reader) read(work func() error) error {
 // stateShare is one Body's disk.State.
 type stateShare struct{ reader }
 
+func (s *stateShare) Keys(lo, hi []byte, visit func(key []byte) bool) error {
+	prefix := len(stateKey(s.id, nil))
+	return s.read(func() error {
+		s.store.state.cache.sought()
+		return walk(s.from, stateKey(s.id, lo), stateLimit(s.id, hi), func(at *pebble.Iterator) bool { return visit(at.Key()[prefix:]) })
+	})
+}
+
 func (s *stateShare) Write(changes []disk.Change) error {
 	write := &stateWrite{id: s.id, changes: changes}
 	size := write.size()

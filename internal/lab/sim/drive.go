@@ -271,6 +271,11 @@ func (d *drive) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 	return d.Snapshot().Scan(lo, hi, visit)
 }
 
+// Keys implements disk.State.
+func (d *drive) Keys(lo, hi []byte, visit func(key []byte) bool) error {
+	return d.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
+}
+
 // Snapshot implements disk.State.
 func (d *drive) Snapshot() disk.Snapshot { return snapshot{d.state, d} }
 

@@ -30,6 +30,11 @@ func (m Memory) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 	return nil
 }
 
+// Keys implements disk.State.
+func (m Memory) Keys(lo, hi []byte, visit func(key []byte) bool) error {
+	return m.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
+}
+
 // Write applies changes in order.
 func (m Memory) Write(changes []disk.Change) error {
 	for _, c := range changes {
