@@ -187,11 +187,14 @@ func (l *Leader) pump(f *feed) {
 	}
 	light := l.member.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
-		if f.link.full() && l.saved.OnDisk(f.stream, f.next) {
-			f.park()
-			return
+		most := f.credit
+		if l.saved.OnDisk(f.stream, f.next) { // What does not fit would be read again.
+			if most = min(most, f.link.room()); most <= 0 {
+				f.park()
+				return
+			}
 		}
-		if l.chunks = read(f.stream, f.next, f.credit, l.chunks[:0]); len(l.chunks) == 0 {
+		if l.chunks = read(f.stream, f.next, most, l.chunks[:0]); len(l.chunks) == 0 {
 			return
 		}
 		for _, chunk := range l.chunks {
@@ -227,10 +230,12 @@ func (link *streamServer) travel(bytes int) {
 
 func (link *streamServer) widest() int { return lineWindows * link.member.Tuning.WindowBytes }
 
-// full leaves out what the member may have without yet saying so.
-func (link *streamServer) full() bool {
-	return link.travelling.Flying()-link.ArrivalBytes() >= min(link.travelling.Size(), link.widest())
+// room leaves out what the member may have without yet saying so.
+func (link *streamServer) room() int {
+	return min(link.travelling.Size(), link.widest()) + link.ArrivalBytes() - link.travelling.Flying()
 }
+
+func (link *streamServer) full() bool { return link.room() <= 0 }
 
 // arrived lets the parked feeds try again, the one that has gone longest without a value first.
 func (link *streamServer) arrived(bytes int) {

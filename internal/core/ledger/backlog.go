@@ -167,11 +167,7 @@ func (l *Ledger) readUpTo(stream int, seq, last uint64, maxBytes int, into []rec
 		own := slices.DeleteFunc(found[len(into):], func(c record.Chunk) bool { return c.First > n.After })
 		return found[:len(into)+len(own)]
 	default:
-		n.scan(&l.keys, kept, func(chunk record.Chunk) bool {
-			into, maxBytes = append(into, chunk), maxBytes-len(chunk.Values)
-			return maxBytes > 0 && chunk.Last() < last
-		})
-		return into
+		return n.read(&l.keys, kept, last, maxBytes, into)
 	}
 }
 
@@ -191,6 +187,7 @@ func (l *Ledger) readOwn(stream int, seq, last uint64, maxBytes int, into []reco
 			return true
 		}
 		l.checkHole(stream, next, chunk.First-1)
+		chunk.Values, chunk.Origins = bytes.Clone(chunk.Values), bytes.Clone(chunk.Origins)
 		into, next = append(into, chunk), chunk.Last()+1
 		maxBytes -= len(chunk.Values)
 		return maxBytes > 0 && next <= last
@@ -223,7 +220,7 @@ func (k *keys) scanStream(f folder, seq uint64, visit func(last uint64, stored [
 	}))
 }
 
-// scanChunks visits copies of what storeChunk wrote, from the chunk that holds seq on.
+// scanChunks visits what storeChunk wrote, from the chunk that holds seq on. Its bytes are valid only during the visit.
 func (k *keys) scanChunks(f folder, formerThrough, seq uint64, visit func(record.Chunk) bool) {
 	var chunk record.Chunk
 	missing := 0
@@ -236,14 +233,19 @@ func (k *keys) scanChunks(f folder, formerThrough, seq uint64, visit func(record
 			} else {
 				chunk = record.ReadChunkFields(&r)
 			}
-			missing = r.Small()
-			chunk.Values, chunk.Origins = make([]byte, 0, min(missing, former.MaxParcelBytes)), bytes.Clone(chunk.Origins)
+			if missing = r.Small(); missing > len(r.Rest()) { // It goes on under other keys.
+				chunk.Values, chunk.Origins = make([]byte, 0, min(missing, former.MaxParcelBytes)), bytes.Clone(chunk.Origins)
+			}
 		}
 		if missing -= len(r.Rest()); missing < 0 || r.Err() != nil {
 			missing = -1
 			return false
 		}
-		chunk.Values = append(chunk.Values, r.Rest()...)
+		if chunk.Values == nil {
+			chunk.Values = r.Rest()
+		} else {
+			chunk.Values = append(chunk.Values, r.Rest()...)
+		}
 		if missing == 0 && isFormer {
 			return !slices.ContainsFunc(former.SplitRetries(chunk), func(piece record.Chunk) bool { return !visit(piece) })
 		}

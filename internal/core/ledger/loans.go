@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // A plan may forward a queue's values to an outbox. Those in memory are then filed there. Those on disk stay in the
@@ -41,7 +43,7 @@ func (n *loan) relabel(c record.Chunk) record.Chunk {
 	return record.Chunk{First: n.After + c.First - n.QueuedAfter, Count: c.Count, Epoch: n.Epoch, Member: n.Member, Time: n.Time, Values: c.Values}
 }
 
-// scan visits the loan's chunks from one of its values on.
+// scan visits the loan's chunks from one of its values on, as scanChunks does.
 func (n *loan) scan(k *keys, seq uint64, visit func(record.Chunk) bool) {
 	more := true
 	k.scanChunks(n.folder(), 0, n.queued(seq), func(stored record.Chunk) bool {
@@ -55,6 +57,35 @@ func (n *loan) scan(k *keys, seq uint64, visit func(record.Chunk) bool) {
 	if more && seq <= n.Through {
 		k.fail(fmt.Errorf("%w: value %d of an outbox is missing", disk.ErrDamaged, seq))
 	}
+}
+
+// read is readUpTo for one of the loan's values. Its chunks differ only in their values, so small ones are joined.
+func (n *loan) read(k *keys, seq, last uint64, maxBytes int, into []record.Chunk) []record.Chunk {
+	joined := wire.Borrow()
+	finish := func() {
+		if len(joined) > 0 {
+			into[len(into)-1].Values, joined = bytes.Clone(joined), joined[:0]
+		}
+	}
+	n.scan(k, seq, func(chunk record.Chunk) bool {
+		switch values := chunk.Values; {
+		case len(values) >= storedChunkBytes || chunk.Named():
+			finish()
+			chunk.Values = bytes.Clone(values)
+			into = append(into, chunk)
+		case len(joined) > 0 && len(joined) < storedChunkBytes:
+			into[len(into)-1].Count += chunk.Count
+			joined = append(wire.Grow(joined, len(values)), values...)
+		default:
+			finish()
+			into, joined = append(into, chunk), append(wire.Grow(joined, len(values)), values...)
+		}
+		maxBytes -= len(chunk.Values)
+		return maxBytes > 0 && chunk.Last() < last
+	})
+	finish()
+	wire.GiveBack(joined)
+	return into
 }
 
 // Forwardable lists the outputs without a host for which over so many values wait, if their outboxes can take those as they are stored.
