@@ -10,24 +10,20 @@ func Uvarint(b []byte) (n uint64, width int) {
 	if len(b) < 8 {
 		return binary.Uvarint(b)
 	}
-	n, width = WordUvarint(binary.LittleEndian.Uint64(b))
+	const continues = 0x8080808080808080
+	n = binary.LittleEndian.Uint64(b)
+	ends := ^n & continues
+	n &= (ends ^ (ends - 1)) &^ continues
+	n = n&0x007f007f007f007f | n&0x7f007f007f007f00>>1
+	n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
+	n = n&0x000000000fffffff | n&0x0fffffff00000000>>4
 	switch {
-	case width <= 8:
-		return n, width
+	case ends != 0:
+		return n, (bits.TrailingZeros64(ends) + 1) / 8
 	case len(b) > 8 && b[8] < 0x80: // as a time is
 		return n | uint64(b[8])<<56, 9
 	}
 	return binary.Uvarint(b)
-}
-
-// WordUvarint reads the varint that eight bytes start with. If it goes on past them, the width is 9 and n is only its start.
-func WordUvarint(word uint64) (n uint64, width int) {
-	const continues = 0x8080808080808080
-	ends := ^word & continues
-	n = word & (ends ^ (ends - 1)) &^ continues
-	n -= n & 0x7f007f007f007f00 >> 1
-	n = n&0x00003fff00003fff | n&0x3fff00003fff0000>>2
-	return n&0x000000000fffffff | n>>32<<28, bits.TrailingZeros64(ends)/8 + 1
 }
 
 // AppendUint is binary.AppendUvarint, but writes eight bytes at once where there is room. So it may change the

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 	"unsafe"
-
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // FromGo appends the binary form of v. The result, or the error, is that of FromJSON on what
@@ -45,24 +43,6 @@ func (b Bound[T]) From(dst []byte, v *T) ([]byte, error) {
 
 // To sets *v.
 func (b Bound[T]) To(v *T, data []byte) error { return b.decode(unsafe.Pointer(v), data) }
-
-// ToAll appends packed values to dst, which has room for them. After an error it has those that came before.
-func (b Bound[T]) ToAll(dst []T, rows []byte) ([]T, error) {
-	for len(rows) > 0 {
-		var row []byte
-		if end := 1 + int(rows[0]); end <= min(len(rows), 0x80) {
-			row, rows = rows[1:end:len(rows)], rows[end:] // with those that follow as its capacity
-		} else {
-			r := wire.NewReader(rows)
-			row, rows = r.Bytes(), r.Rest()
-		}
-		if err := b.decode(unsafe.Pointer(&dst[:len(dst)+1][len(dst)]), row); err != nil {
-			return dst, err
-		}
-		dst = dst[:len(dst)+1]
-	}
-	return dst, nil
-}
 
 // encode takes copied for a value that encoding/json would have been given without an address.
 func (b *binding) encode(dst []byte, at unsafe.Pointer, copied bool) ([]byte, error) {

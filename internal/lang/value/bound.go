@@ -63,33 +63,21 @@ func (s *step) putIndirect(dst []byte, at unsafe.Pointer, copied bool) (_ []byte
 }
 
 // getPlain is get for the leading steps that are whole numbers or short texts, which is all of most values. It returns what is left.
-// Like skipFlat, it takes eight bytes at once where the capacity of data allows.
 func getPlain(data []byte, steps []step, base unsafe.Pointer) ([]byte, []step) {
 	i, at := 0, 0
 	for ; i < len(steps) && at < len(data); i++ {
-		word := uint64(data[at]) | highBits&^0xff
-		if at+8 <= cap(data) {
-			word = binary.LittleEndian.Uint64(data[at : at+8])
-		}
-		s, n, end := &steps[i], word&0x7f, at+1
-		if s.form == asString && word&0x80 == 0 {
-			if end += int(n); end > len(data) || (n > 7 || word&highBits<<(56-8*n&63) != 0) && !isText(data[at+1:end]) {
-				break
-			}
+		s, n, width := &steps[i], uint64(data[at]), 1
+		if end := at + 1 + int(n); s.form == asString && n < 0x80 && end <= len(data) && isText(data[at+1:end]) {
 			*(*string)(unsafe.Add(base, s.offset)), at = wire.View(data[at+1:end]), end
 			continue
 		}
-		if word&0x80 != 0 {
-			var width int
-			if n, width = wire.WordUvarint(word); width > 8 {
-				n, width = wire.Uvarint(data[at:])
-			}
-			end = at + width
+		if n >= 0x80 {
+			n, width = wire.Uvarint(data[at:])
 		}
-		if s.form != asInt64 || end <= at || end > len(data) {
+		if s.form != asInt64 || width <= 0 {
 			break
 		}
-		*(*int64)(unsafe.Add(base, s.offset)), at = int64(n>>1)^-int64(n&1), end
+		*(*int64)(unsafe.Add(base, s.offset)), at = int64(n>>1)^-int64(n&1), at+width
 	}
 	return data[at:], steps[i:]
 }

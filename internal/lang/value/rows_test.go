@@ -90,7 +90,6 @@ func BenchmarkRows(b *testing.B) {
 		b.Fatal(err)
 	}
 	bound, random, items, rows := Bind[item](typ), rand.New(rand.NewPCG(1, 2)), make([]item, 10_000), []byte(nil)
-	decoded := make([]item, 0, len(items))
 	for i := range items {
 		items[i] = item{random.Int64N(1 << 31), int64(i), 7, 3, "k" + strconv.Itoa(random.IntN(1+random.IntN(200))), strings.Repeat("p", 28)}
 	}
@@ -113,7 +112,9 @@ func BenchmarkRows(b *testing.B) {
 		}},
 		{"validate", func() { _ = typ.ValidateRows(rows) }},
 		{"decode", func() {
-			_, _ = bound.ToAll(decoded[:0], rows)
+			for row := range wire.Each(rows) {
+				_ = bound.To(&items[0], row)
+			}
 		}},
 	} {
 		part.run()
