@@ -152,6 +152,13 @@ func (p *process) sendLater(from *end, message []byte, lane wire.Lane) {
 // Called learns how many calls the runner's round made.
 func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Duration(times) }
 
+// PostSpare implements body.Env.
+func (p *process) PostSpare(f func()) {
+	l := p.hostLoop()
+	l.scheduler.AddSpare(&p.task, f, uptime+p.now)
+	l.wakeAt(p.now)
+}
+
 // Turn implements body.Env.
 func (p *process) Turn() (spent, slice time.Duration) {
 	l := p.hostLoop()
