@@ -1,6 +1,9 @@
 package schedule
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 const (
 	// A hold changes by holdStep, up to longestHold. A longer one saves little more.
@@ -32,6 +35,18 @@ func (c *Crowd) Answered(queued time.Duration) {
 		c.late++
 	} else if queued < shortQueue {
 		c.early++
+	}
+}
+
+var xHold = os.Getenv("X_HOLD")
+
+// Lacks counts work that waits for spare time as a late wave.
+func (c *Crowd) Lacks() {
+	if xHold != "0" {
+		c.Answered(longQueue)
+	}
+	if xHold == "2" && c.late > 8 {
+		c.hold = longestHold
 	}
 }
 
