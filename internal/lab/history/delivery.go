@@ -168,8 +168,9 @@ func (l *lane) advance(values []workload.Value) (count int) {
 // replay calculates what a run of the lane's values should be, and notes what each shared port must have carried for them.
 func (c *Checker) replay(l *lane, run, want []workload.Value) {
 	for i := range run {
-		c.program.SetValue(&want[i], l.sender.input, l.sender.ID, run[i].N)
+		want[i].N = run[i].N
 	}
+	c.program.Fill(want, l.sender.input, l.sender.ID)
 	for _, stage := range l.route.Stages {
 		before := stage.Count
 		if stage.ApplyAll(want); !c.anyPorts || c.ports[stage.Component] == nil || !stage.Whole {

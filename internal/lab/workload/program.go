@@ -196,7 +196,8 @@ const (
 	modulus    = 1<<31 - 1
 )
 
-func mix(hash, in int64) int64 { return (hash*multiplier + in) % modulus }
+// mix takes no negative numbers, so it can use the quicker unsigned remainder.
+func mix(hash, in int64) int64 { return int64(uint64(hash*multiplier+in) % modulus) }
 
 // mixed is mix as an expression.
 func mixed(hash string, in any) string {

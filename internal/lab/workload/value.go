@@ -26,26 +26,31 @@ type Value struct {
 
 // Value returns a sender's nth value for the input at this position. It is a pure function,
 // so nobody has to remember what was sent.
-func (p *Program) Value(input int, sender, n int64) (v Value) {
-	p.SetValue(&v, input, sender, n)
-	return v
+func (p *Program) Value(input int, sender, n int64) Value {
+	v := [1]Value{{N: n}}
+	p.Fill(v[:], input, sender)
+	return v[0]
 }
 
-// SetValue is Value without the copy.
-func (p *Program) SetValue(v *Value, input int, sender, n int64) {
-	random := scramble(p.Seed ^ scramble(uint64(sender)<<40^uint64(n)))
-	key := p.keys.pick(random)
-	random = scramble(random)
-	size, text := p.padBytes, shortText()
-	if p.largeEvery != 0 && random%p.largeEvery == 0 && (p.largeInputs == nil || slices.Contains(p.largeInputs, input)) {
-		size = p.largeBytes
+// Fill makes each of some values what Value returns for its N.
+func (p *Program) Fill(values []Value, input int, sender int64) {
+	short := shortText()
+	for i := range values {
+		v := &values[i]
+		random := scramble(p.Seed ^ scramble(uint64(sender)<<40^uint64(v.N)))
+		key := p.keys.pick(random)
+		random = scramble(random)
+		size, text := p.padBytes, short
+		if p.largeEvery != 0 && random%p.largeEvery == 0 && (p.largeInputs == nil || slices.Contains(p.largeInputs, input)) {
+			size = p.largeBytes
+		}
+		if size > len(text)/2 {
+			text = longText()
+		}
+		start := int(random >> 52)
+		v.Sender, v.Route, v.Hash = sender, int64(input), int64(random>>8%modulus)
+		v.Key, v.Pad = keyName(key), text[start:start+size]
 	}
-	if size > len(text)/2 {
-		text = longText()
-	}
-	start := int(random >> 52)
-	v.Sender, v.N, v.Route, v.Hash = sender, n, int64(input), int64(random>>8%modulus)
-	v.Key, v.Pad = keyName(key), text[start:start+size]
 }
 
 // AppendJSON appends v as JSON. Generated text needs no escapes.
