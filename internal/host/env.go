@@ -21,14 +21,6 @@ func (e *env) Now() time.Duration { return now() }
 func (e *env) Wall() time.Time    { return e.body.host.wall() }
 func (e *env) Post(f func())      { (*MemberRun)(e).post(f) }
 
-func (e *env) PostSpare(f func()) {
-	e.worker.scheduler.AddSpare(&e.task, f, now())
-	h := e.body.host
-	h.waves.Lock()
-	defer h.waves.Unlock()
-	h.waves.Lacks()
-}
-
 // Random asks the system each time, since keys and nonces come from it, and a generator's state could be copied with the machine.
 func (e *env) Random() uint64 {
 	var bytes [8]byte

@@ -51,6 +51,6 @@ func (l *Leader) pollDrain() {
 	}
 	if l.allowance = 0; len(l.draining) > 0 && !l.askedSpare {
 		l.askedSpare = true
-		l.member.Env.PostSpare(func() { l.hasSpare = true })
+		l.member.Env.PostSpare(sliceBytes, func() { l.hasSpare = true })
 	}
 }

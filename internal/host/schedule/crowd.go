@@ -40,13 +40,10 @@ func (c *Crowd) Answered(queued time.Duration) {
 
 var xHold = os.Getenv("X_HOLD")
 
-// Lacks counts work that waits for spare time as a late wave.
-func (c *Crowd) Lacks() {
-	if xHold != "0" {
-		c.Answered(longQueue)
-	}
-	if xHold == "2" && c.late > 8 {
-		c.hold = longestHold
+// Spared takes how long a call waited for spare time. If that is scarce, the longest waves make the most of it.
+func (c *Crowd) Spared(since, at time.Duration) {
+	if at-since >= shortQueue && xHold != "0" {
+		c.hold, c.neededAt = longestHold, at
 	}
 }
 

@@ -60,7 +60,7 @@ func (t *Task) Start(first Event) { t.inbox, t.front = []Event{first}, 1 }
 // Scheduler gives out the turns of one loop.
 type Scheduler struct {
 	ready []*Task
-	spare []spareCall
+	spare spareTime
 	// round holds the tasks of the round that began at began, of which served have been dealt with.
 	round  []*Task
 	served int

@@ -1,29 +1,43 @@
 package schedule
 
 import (
-	"cmp"
-	"os"
+	"slices"
 	"time"
 )
 
-var sparePatience, _ = time.ParseDuration(cmp.Or(os.Getenv("X_AGE"), "100ms"))
+// A Body may move leastSpareRate bytes a second without spare time, so that a neighbour which fills the loop cannot stop it.
+const leastSpareRate = 2500 << 10
 
-// spareCall is work that can be done at any pace, such as reading out a backlog.
+// spareTime holds the work that can be done at any pace, such as reading out a backlog. See journal/budget.md.
+type spareTime struct {
+	waiting []spareCall
+	// rested is how long the loop has rested since the last round.
+	rested time.Duration
+}
+
 type spareCall struct {
-	task  *Task
-	call  func()
-	since time.Duration
+	task *Task
+	call func()
+	due  time.Duration
 }
 
-// AddSpare queues a call for when the loop has nothing else to do. Only the loop calls it.
-func (s *Scheduler) AddSpare(t *Task, call func(), at time.Duration) {
-	s.spare = append(s.spare, spareCall{t, call, at})
+// AddSpare queues a call that moves so many bytes, for when the loop has nothing else to do. Only the loop calls it.
+func (s *Scheduler) AddSpare(t *Task, bytes int, call func(), at time.Duration) {
+	s.spare.waiting = append(s.spare.waiting, spareCall{t, call, at + time.Duration(bytes)*time.Second/leastSpareRate})
 }
 
-// gatherSpare gives an empty round to the call that has waited longest.
+// Rests says that the loop will rest before the next round. That hides its idle moments, so the rest counts as spare time.
+func (s *Scheduler) Rests(span time.Duration) { s.spare.rested = span }
+
+// gatherSpare adds calls to a round, oldest first: one if it is empty, one for each minPeriod of rest, and all that are due.
 func (s *Scheduler) gatherSpare(at time.Duration) {
-	for len(s.spare) > 0 && (len(s.ready) == 0 || at-s.spare[0].since >= sparePatience) {
-		s.Add(s.spare[0].task, Event{Call: s.spare[0].call})
-		s.spare[0], s.spare = spareCall{}, s.spare[1:]
-	}
+	rested := s.spare.rested
+	s.spare = spareTime{waiting: slices.DeleteFunc(s.spare.waiting, func(c spareCall) bool {
+		if len(s.ready) > 0 && rested <= 0 && at < c.due {
+			return false
+		}
+		s.Add(c.task, Event{Call: c.call})
+		rested -= minPeriod
+		return true
+	})}
 }

@@ -87,6 +87,7 @@ func (l *loop) serve() {
 		}
 		l.sends = slices.Delete(l.sends, 0, len(l.sends))
 		if rest := l.scheduler.End() - began; rest > 0 {
+			l.scheduler.Rests(rest)
 			w.after(rest, l.begin)
 		} else {
 			l.begin()
@@ -153,9 +154,9 @@ func (p *process) sendLater(from *end, message []byte, lane wire.Lane) {
 func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Duration(times) }
 
 // PostSpare implements body.Env.
-func (p *process) PostSpare(f func()) {
+func (p *process) PostSpare(bytes int, f func()) {
 	l := p.hostLoop()
-	l.scheduler.AddSpare(&p.task, f, uptime+p.now)
+	l.scheduler.AddSpare(&p.task, bytes, f, uptime+p.now)
 	l.wakeAt(p.now)
 }
 
