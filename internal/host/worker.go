@@ -63,17 +63,6 @@ func (h *Host) WaveAnswered(queued time.Duration) {
 	h.waves.Answered(queued)
 }
 
-// PostSpare also tells the host how scarce such time is.
-func (e *env) PostSpare(bytes int, f func()) {
-	h, since := e.body.host, now()
-	e.worker.scheduler.AddSpare(&e.task, bytes, func() {
-		f()
-		h.waves.Lock()
-		defer h.waves.Unlock()
-		h.waves.Spared(since, now())
-	}, since)
-}
-
 // crowded reports whether the host has many busy Bodies, and whether they queue behind each other, or behind those of other hosts on its machine.
 func (h *Host) crowded(starved bool) (shared, crowded bool) {
 	h.waves.Lock()
@@ -137,7 +126,6 @@ func (w *worker) round() {
 	due := w.scheduler.Due()
 	w.mu.Unlock()
 	if restUntil > at && w.host.transport.Sessions() >= restingPeers {
-		w.scheduler.Rests(restUntil - at)
 		w.host.loop.Rest(restUntil - at)
 	}
 	if due <= at {

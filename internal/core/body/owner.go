@@ -17,16 +17,12 @@ func (o owner) Now() time.Duration { return o.local.Env.Now() }
 
 func (o owner) Go(work, then func()) { o.local.Env.Go(work, then) }
 
-func (o owner) Post(f func()) { o.local.Env.Post(o.unlessStopped(f)) }
-
-func (o owner) PostSpare(bytes int, f func()) { o.local.Env.PostSpare(bytes, o.unlessStopped(f)) }
-
-func (o owner) unlessStopped(f func()) func() {
-	return func() {
+func (o owner) Post(f func()) {
+	o.local.Env.Post(func() {
 		if !o.local.Stopped {
 			f()
 		}
-	}
+	})
 }
 
 func (o owner) Reaches(replicaID uint64) bool {

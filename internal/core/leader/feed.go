@@ -33,8 +33,6 @@ type feed struct {
 	sibling *feed
 
 	begun, queued, parked, closed bool
-	// drains is set while it reads from the disk, and waits while that awaits spare time.
-	drains, waits bool
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow service.Follow
@@ -60,7 +58,6 @@ type feeds struct {
 	// recheck is set when a follower's stream or reader may have changed.
 	recheck    bool
 	unwatchDue time.Duration
-	drain
 }
 
 // feedIndex has the first feed of each stream.
@@ -145,7 +142,7 @@ func (l *Leader) credit(f *feed, bytes int) {
 }
 
 func (l *Leader) enqueue(f *feed) {
-	if !f.queued && !f.parked && !f.waits && f.credit > 0 {
+	if !f.queued && !f.parked && f.credit > 0 {
 		f.queued = true
 		l.queue = append(l.queue, f)
 	}
@@ -176,7 +173,6 @@ func (l *Leader) pollFeeds() {
 	}
 	clear(l.queue)
 	l.queue = l.queue[:0]
-	l.pollDrain()
 	l.speculative.Tidy()
 	if l.unwatchDue != timing.Never && l.member.Due(max(l.unwatchDue, l.openedAt+timing.UnwatchDelay)) {
 		l.unwatchIdle()
@@ -192,13 +188,11 @@ func (l *Leader) pump(f *feed) {
 	light := l.member.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
 		most := f.credit
-		if !l.saved.OnDisk(f.stream, f.next) {
-			f.drains = false
-		} else if f.link.full() {
-			f.park()
-			return
-		} else if most = min(most, f.link.room(), l.portion(f)); most <= 0 { // What does not fit would be read again.
-			return
+		if l.saved.OnDisk(f.stream, f.next) { // What does not fit would be read again.
+			if most = min(most, f.link.room()); most <= 0 {
+				f.park()
+				return
+			}
 		}
 		if l.chunks = read(f.stream, f.next, most, l.chunks[:0]); len(l.chunks) == 0 {
 			return
@@ -212,7 +206,6 @@ func (l *Leader) pump(f *feed) {
 				break
 			}
 			f.send(chunk)
-			l.allowance -= len(chunk.Values)
 		}
 		clear(l.chunks)
 	}

@@ -35,9 +35,6 @@ type Env interface {
 	Turn() (spent, slice time.Duration)
 	// Post runs f on the loop, in order of posting. It may be called from any goroutine.
 	Post(f func())
-	// PostSpare runs f on the loop when the host's Bodies have nothing else to do, or else after a wait that grows with the
-	// bytes that it will move. Only the loop calls it.
-	PostSpare(bytes int, f func())
 	// Changed says that Member.View or Member.Program has changed.
 	Changed()
 	// Restart asks for this Member to be dropped and a new one made. If storage caused it, err

@@ -95,7 +95,6 @@ func (s *seat) boot() {
 func (s *seat) Now() time.Duration                             { return s.now }
 func (s *seat) Go(work, then func())                           { s.events = append(s.events, work, then) }
 func (s *seat) Post(f func())                                  { s.events = append(s.events, f) }
-func (s *seat) PostSpare(_ int, f func())                      { f() }
 func (*seat) Strain() Strain                                   { return Strain{} }
 func (*seat) Reaches(uint64) bool                              { return true }
 func (*seat) Message(int) []byte                               { return nil }

@@ -23,7 +23,6 @@ type slowDisk struct {
 func (d *slowDisk) Append(_ disk.Batch, done func(error)) { d.unsynced = append(d.unsynced, done) }
 func (*slowDisk) Now() time.Duration                      { return time.Second }
 func (*slowDisk) Post(f func())                           { f() }
-func (*slowDisk) PostSpare(_ int, f func())               { f() }
 func (*slowDisk) Strain() (none Strain)                   { return none }
 func (*slowDisk) Reaches(uint64) bool                     { return true }
 func (*slowDisk) Message(int) []byte                      { return nil }

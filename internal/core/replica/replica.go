@@ -28,7 +28,6 @@ type Owner interface {
 	Now() time.Duration
 	Go(work, then func())
 	Post(f func())
-	PostSpare(bytes int, f func())
 	Strain() Strain
 	// Reaches reports whether the member that has this replica takes Raft messages at present.
 	Reaches(replicaID uint64) bool

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -79,9 +78,6 @@ type attempt struct {
 	bytes       int64
 	sent, acked uint64
 	window      flight.Window
-	// spared is what bytes was when the host last had spare time for it, and awaitsSpare is set until it has more.
-	spared      int64
-	awaitsSpare bool
 }
 
 func (out *outgoing) broken() bool { return out.attempt == nil }
@@ -186,7 +182,7 @@ func (r *Replica) beginPage(a *attempt, size int) []byte {
 // sendPages reads and sends chunks, one after another, while the window has room.
 func (r *Replica) sendPages(out *outgoing) {
 	a := out.attempt
-	if out.reading || a == nil || len(a.rest) == 0 || a.window.Full() || r.awaitsSpare(out) {
+	if out.reading || a == nil || len(a.rest) == 0 || a.window.Full() {
 		return
 	}
 	if a.image == nil && a.standing != nil && !r.commitsWithout(out.replicaID) {
@@ -212,23 +208,6 @@ func (r *Replica) sendPages(out *outgoing) {
 		}
 		r.sendPages(out)
 	})
-}
-
-// awaitsSpare has a copy that no commit needs go on in the spare time of a shared host, as backlogs are read.
-func (r *Replica) awaitsSpare(out *outgoing) bool {
-	a := out.attempt
-	if a.spared == a.bytes || !r.Owner.Strain().Shared || !r.commitsWithout(out.replicaID) || os.Getenv("X_SLICE") == "0" {
-		return false
-	}
-	if !a.awaitsSpare {
-		a.awaitsSpare = true
-		r.Owner.PostSpare(int(a.bytes-a.spared), func() {
-			if a.awaitsSpare, a.spared = false, a.bytes; !out.closed {
-				r.sendPages(out)
-			}
-		})
-	}
-	return true
 }
 
 func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {

@@ -1,9 +1,6 @@
 package schedule
 
-import (
-	"os"
-	"time"
-)
+import "time"
 
 const (
 	// A hold changes by holdStep, up to longestHold. A longer one saves little more.
@@ -35,15 +32,6 @@ func (c *Crowd) Answered(queued time.Duration) {
 		c.late++
 	} else if queued < shortQueue {
 		c.early++
-	}
-}
-
-var xHold = os.Getenv("X_HOLD")
-
-// Spared takes how long a call waited for spare time. If that is scarce, the longest waves make the most of it.
-func (c *Crowd) Spared(since, at time.Duration) {
-	if at-since >= shortQueue && xHold != "0" {
-		c.hold, c.neededAt = longestHold, at
 	}
 }
 

@@ -60,7 +60,6 @@ func (t *Task) Start(first Event) { t.inbox, t.front = []Event{first}, 1 }
 // Scheduler gives out the turns of one loop.
 type Scheduler struct {
 	ready []*Task
-	spare spareTime
 	// round holds the tasks of the round that began at began, of which served have been dealt with.
 	round  []*Task
 	served int
@@ -127,7 +126,7 @@ func (s *Scheduler) Gather(at time.Duration) (begun bool, next time.Duration) {
 	for s.alarms.next() <= at {
 		s.Wake(s.alarms.pop())
 	}
-	if s.gatherSpare(at); len(s.ready) == 0 {
+	if len(s.ready) == 0 {
 		return false, s.alarms.next()
 	}
 	s.round, s.ready, s.served, s.began = s.ready, s.round[:0], 0, at

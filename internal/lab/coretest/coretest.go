@@ -58,7 +58,6 @@ func (*Env) Apart(_, _ func())                          {}
 func (e *Env) Unsent(ident.Key, wire.Lane) int          { return e.Backlog }
 func (e *Env) Go(work, then func())                     { e.jobs = append(e.jobs, work, then) }
 func (*Env) Post(f func())                              { f() }
-func (*Env) PostSpare(_ int, f func())                  { f() }
 func (*Env) Changed()                                   {}
 func (*Env) Restart(error)                              {}
 func (*Env) Log(string, ...any)                         {}

@@ -87,7 +87,6 @@ func (l *loop) serve() {
 		}
 		l.sends = slices.Delete(l.sends, 0, len(l.sends))
 		if rest := l.scheduler.End() - began; rest > 0 {
-			l.scheduler.Rests(rest)
 			w.after(rest, l.begin)
 		} else {
 			l.begin()
@@ -152,13 +151,6 @@ func (p *process) sendLater(from *end, message []byte, lane wire.Lane) {
 
 // Called learns how many calls the runner's round made.
 func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Duration(times) }
-
-// PostSpare implements body.Env.
-func (p *process) PostSpare(bytes int, f func()) {
-	l := p.hostLoop()
-	l.scheduler.AddSpare(&p.task, bytes, f, uptime+p.now)
-	l.wakeAt(p.now)
-}
 
 // Turn implements body.Env.
 func (p *process) Turn() (spent, slice time.Duration) {
