@@ -299,7 +299,10 @@ func (r *Receiver) dequeue(wanted bool) (arrival, bool) {
 		c.rouse()
 	}
 	r.last.size = 0
-	if len(r.queue) == 0 || !wanted {
+	if len(r.queue) == 0 {
+		return arrival{}, false
+	} else if !wanted {
+		r.owe()
 		return arrival{}, false
 	}
 	chunk := r.queue[0]
@@ -334,19 +337,19 @@ func (c *Client) callBack() {
 	})
 }
 
-// announce calls back with the chunks that wait. Those that come meanwhile take their turn after other receivers'.
+// announce calls back with the chunks that wait, up to about creditBytes. The rest take their turn after other receivers'.
 func (r *Receiver) announce() {
 	if !r.callsBack() {
 		return
 	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
-	for left := r.waiting(); ; left-- {
-		chunk, ok := r.dequeue(left > 0)
+	for left, room := r.waiting(), creditBytes; ; left-- {
+		chunk, ok := r.dequeue(left > 0 && room > 0)
 		if !ok {
 			return
 		}
-		if r.handleAll == nil {
+		if room -= chunk.size; r.handleAll == nil {
 			r.unpack(chunk, r.handle)
 			continue
 		}
@@ -430,7 +433,14 @@ func (r *Receiver) arrive(host []byte, chunk record.Chunk) {
 	r.queue = append(r.queue, arrival{Chunk: chunk, host: r.host, id: r.id, size: size})
 	if !r.callsBack() {
 		r.arrived.raise()
-	} else if c := r.client; !r.owed {
+	} else {
+		r.owe()
+	}
+}
+
+// owe has the callback called, after those that are owed already.
+func (r *Receiver) owe() {
+	if c := r.client; !r.owed {
 		r.owed, c.owed = true, append(c.owed, r)
 		c.delivered.pass()
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hearthnet/bodyline/api"
@@ -148,5 +149,31 @@ func TestAHandleThatWaitsInSendStopsNeitherReceiptsNorClose(t *testing.T) {
 		h.expectBatch(7, 2, 1, false)
 		s.client.Close()
 		sender.expect("2 unknown", "3 refused")
+	})
+}
+
+func TestOneReceiversBacklogDoesNotHoldUpAnothersFirstValue(t *testing.T) {
+	play(t, func(s *stage) {
+		const chunks, each = 5, creditBytes / 2
+		h, begin, calls := s.host("a", true), make(chan struct{}), make(chan string, chunks+2)
+		follow := func(name string) uint64 {
+			h.receiver(ReceiverOptions{HandleAll: func(Deliveries) { <-begin; calls <- name }})
+			return h.expectFollow(1)
+		}
+		first, busy, quiet := follow("first"), follow("busy"), follow("quiet")
+		h.chunk(first, 1, 1)
+		for i := range uint64(chunks) {
+			h.chunk(busy, 1+i*each, (i+1)*each)
+		}
+		h.chunk(quiet, 1, 1)
+		synctest.Wait()
+		close(begin)
+		var order []string
+		for range chunks + 2 {
+			order = append(order, <-calls)
+		}
+		if slices.Index(order, "quiet") > 2 {
+			s.Fatalf("the calls were for %v", order)
+		}
 	})
 }

@@ -33,6 +33,8 @@ type feed struct {
 	sibling *feed
 
 	begun, queued, parked, closed bool
+	// drains is set while it reads from the disk.
+	drains bool
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
 	follow service.Follow
@@ -166,7 +168,8 @@ func (l *Leader) pollFeeds() {
 			}
 		}
 	}
-	for _, f := range l.queue {
+	for i := 0; i < len(l.queue); i++ { // A feed may queue again.
+		f := l.queue[i]
 		if f.queued = false; !f.closed {
 			l.pump(f)
 		}
@@ -187,13 +190,18 @@ func (l *Leader) pump(f *feed) {
 	}
 	light := l.member.Tuning.WindowBytes / lightShare
 	for f.credit > 0 && f.next <= head[f.stream].Head && !f.parked {
-		most := f.credit
-		if l.saved.OnDisk(f.stream, f.next) { // What does not fit would be read again.
-			if most = min(most, f.link.room()); most <= 0 {
-				f.park()
-				return
-			}
+		most, onDisk := f.credit, l.saved.OnDisk(f.stream, f.next)
+		resumes := onDisk && !f.drains
+		switch {
+		case onDisk && f.link.full():
+			f.park()
+			return
+		case resumes: // Every reader of a backlog gets something before any gets a window.
+			most = 1
+		case onDisk: // What does not fit would be read again.
+			most = min(most, f.link.room())
 		}
+		f.drains = onDisk
 		if l.chunks = read(f.stream, f.next, most, l.chunks[:0]); len(l.chunks) == 0 {
 			return
 		}
@@ -207,7 +215,10 @@ func (l *Leader) pump(f *feed) {
 			}
 			f.send(chunk)
 		}
-		clear(l.chunks)
+		if clear(l.chunks); resumes {
+			l.enqueue(f)
+			return
+		}
 	}
 }
 

@@ -43,3 +43,26 @@ func TestAFeedThatFillsTheStreamGoesBehindTheOthers(t *testing.T) {
 		t.Errorf("one feed has had %d values, and the other none", first)
 	}
 }
+
+func TestEveryReaderOfABacklogGetsSomethingBeforeAnyGetsAWindow(t *testing.T) {
+	const readers, size = 8, 64 << 10
+	saved := coretest.LedgerWithBacklog(t, slices.Repeat([]int{size}, 100)...)
+	l, link := looped(saved)
+	for id := range uint64(readers) {
+		l.openFeed(&feed{link: link, id: id, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 100 * size})
+	}
+	for range readers {
+		l.pollFeeds()
+		var had []uint64
+		for _, f := range link.follows {
+			had = append(had, f.next-1)
+		}
+		if slices.Min(had) > 0 {
+			return
+		} else if slices.Max(had) > 1 {
+			t.Fatalf("the readers have had %v values", had)
+		}
+		link.arrived(link.travelling.Flying())
+	}
+	t.Error("some reader never had a value")
+}

@@ -125,8 +125,20 @@ func (owner) Post(func())            {}
 func (owner) Strain() replica.Strain { return replica.Strain{} }
 
 // LedgerWithValues returns a ledger whose one input has been sent a value of each size.
-func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger {
-	saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}, Newest: version.Newest}}, 1)
+func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger { return withValues(t, nil, sizes) }
+
+// LedgerWithBacklog is LedgerWithValues, with those on its disk.
+func LedgerWithBacklog(t *testing.T, sizes ...int) *ledger.Ledger {
+	state := testkit.Memory{}
+	saved := withValues(t, state, sizes)
+	checkpoint := saved.BeginCheckpoint()
+	testkit.Must(t, checkpoint.Write(state))
+	saved.EndCheckpoint(checkpoint)
+	return saved
+}
+
+func withValues(t *testing.T, state disk.Reader, sizes []int) *ledger.Ledger {
+	saved, err := ledger.New(state, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}, Newest: version.Newest}}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
