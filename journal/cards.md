@@ -60,3 +60,24 @@ The simulator has three stories for this. `cards-stall` failed in 20 of 20 seeds
 | It answers for blobs at once | 17 |
 
 The last is what the one-line prototype would have shipped: a large value that was saved on two disks, and after a restart on one.
+
+## Refilling a holder
+
+A replaced holder took 40 s for 128 MiB, and the Body survived no loss meanwhile. Each chunk of at most 1 MiB was a write of its own, which went to Pebble's journal, was flushed and was compacted.
+That made 15 syncs for each MiB. The sender's window also took the slow answers for a queue on the link, and narrowed the chunks to 64 KiB.
+
+Now the receiver answers up to 8 MiB of chunks before it has stored them, and those that wait share a write. No answer but the last ever promised anything, since a copy that carries on begins with a survey.
+The store turns a large write of ascending new keys into a table, and has Pebble ingest it. The bytes are written once, with three syncs in turn for each table.
+A second, tiny table carries the stamp and the tally, so a shortened MANIFEST is still found. A disk that is short of room, and a replica on a shared host, work as before.
+
+Times are from the start of the new holder's process, of which 2 s go on making its store. These are single runs.
+
+| Option | 128 MiB | The holder's memory | Written |
+|---|---|---|---|
+| A memtable of 16 MiB and a longer queue for the window, an earlier prototype | 8.9 s | 45 MiB more | |
+| Ingesting, with no early answers or shared writes | 45 s | 80 MiB | 211 MiB |
+| Ingesting, and 4 MiB answered early | 7.2 and 7.3 s | 72 MiB | 135 MiB |
+| **The same with 8 MiB** | 5.7 s | 79 MiB | 135 MiB |
+
+Ingesting gains nothing by itself, because the chunks are then too small for it. A table that stays open across chunks would need no memory at all. It was not built: every reader of the spare area would have had to know of keys that are not yet there.
+Large values stay inside an ingested table until a compaction reaches it. The lab cannot limit a disk's bandwidth, so on a card of 20 MB/s the bytes add about 6 s, part of which overlaps the transfer.

@@ -68,16 +68,23 @@ type job struct {
 	era  int
 	// logged is how far the log must be on disk first.
 	logged uint64
+	// pages is set if the job stores chunks of a snapshot.
+	pages *pages
 }
 
 // enqueue runs work off the loop after all earlier jobs, and then on the loop if it succeeds.
 func (r *Replica) enqueue(work func() error, then func()) {
-	r.enqueueAfter(0, work, then)
+	r.enqueueJob(job{work: work, then: then})
 }
 
 // enqueueAfter also waits until an entry is on disk.
 func (r *Replica) enqueueAfter(index uint64, work func() error, then func()) {
-	r.jobs = append(r.jobs, job{work, then, r.era, index})
+	r.enqueueJob(job{work: work, then: then, logged: index})
+}
+
+func (r *Replica) enqueueJob(j job) {
+	j.era = r.era
+	r.jobs = append(r.jobs, j)
 	r.work()
 }
 

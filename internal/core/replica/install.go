@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -23,6 +24,9 @@ type incoming struct {
 	ledger  *ledger.Ledger
 	// thinAt is where the log ended when the sender was told what it may leave out.
 	thinAt Position
+	// unstored bytes wait for the disk, and owed, unless nil, answers the newest of their chunks.
+	unstored int
+	owed     func(bool, ...byte)
 	// kept, unless it is nil, says up to where this replica has promised to supply the values.
 	kept ledger.Heads
 }
@@ -143,33 +147,75 @@ func (r *Replica) survey(current *incoming, from, held []byte, answer func(bool,
 	})
 }
 
+// pages is the chunks of a snapshot that share one write. The last has the answer.
+type pages struct {
+	of      *incoming
+	changes []disk.Change
+	bytes   int
+	last    bool
+	answer  func(bool, ...byte)
+}
+
+// So many chunks may be answered before they are stored. The sender's window then times the link and not the disk, and each write is large.
+// Only the last answer promises anything, since a snapshot that carries on begins with a survey.
+const gatheredChunks = 8
+
 func (r *Replica) storeChunk(current *incoming, p chunk, answer func(bool, ...byte)) {
 	current.next++
 	current.bytes += int64(p.skipped + len(p.pairs))
-	state, area := r.Storage.State, spareArea(r.meta.area)
+	most := gatheredChunks * r.ChunkBytes
+	gathers := !r.Owner.Strain().Shared && credit.Fits(r.scaled(int64(ampleRoom*most)), r.room.free)
+	batch, area := &pages{of: current}, spareArea(r.meta.area)
+	joins := gathers && len(r.jobs) > 0 && r.jobs[len(r.jobs)-1].pages != nil && r.jobs[len(r.jobs)-1].pages.of == current
+	if joins {
+		batch = r.jobs[len(r.jobs)-1].pages
+	}
+	if p.stale != nil {
+		batch.changes = append(batch.changes, p.stale.deletion(area))
+	}
+	batch.changes, batch.last, batch.answer = appendPage(batch.changes, area, p.pairs), p.last, answer
+	batch.bytes, current.unstored = batch.bytes+len(p.pairs), current.unstored+len(p.pairs)
+	if gathers && !p.last {
+		current.owed = answer
+		r.answerEarly(current)
+	}
+	if !joins {
+		r.storePages(batch, area)
+	}
+}
+
+func (r *Replica) answerEarly(current *incoming) {
+	if current.owed != nil && current.unstored <= gatheredChunks*r.ChunkBytes {
+		current.owed(true)
+		current.owed = nil
+	}
+}
+
+func (r *Replica) storePages(batch *pages, area byte) {
+	state, current := r.Storage.State, batch.of
 	var copied *ledger.Ledger
-	r.enqueue(func() (err error) {
-		var changes []disk.Change
-		if p.stale != nil {
-			changes = append(changes, p.stale.deletion(area))
-		}
-		if err = state.Write(appendPage(changes, area, p.pairs)); err == nil && p.last {
+	r.enqueueJob(job{pages: batch, work: func() (err error) {
+		if err = state.Write(batch.changes); err == nil && batch.last {
 			copied, err = ledger.OpenUpTo(cmp.Or(r.Newest, version.Newest), state, area)
 		}
 		return err
-	}, func() {
-		if r.incoming == current && p.last {
+	}, then: func() {
+		switch current.unstored -= batch.bytes; {
+		case r.incoming != current:
+			batch.answer(false)
+		case batch.last:
 			r.keepOwn(current, copied, func(kept bool) {
 				if kept {
-					r.offerSnapshot(current, copied, answer)
+					r.offerSnapshot(current, copied, batch.answer)
 				} else {
-					answer(false)
+					batch.answer(false)
 				}
 			})
-		} else {
-			answer(r.incoming == current)
+		default:
+			batch.answer(true)
+			r.answerEarly(current)
 		}
-	})
+	}})
 }
 
 // offerSnapshot shows a complete snapshot to Raft, which takes it unless the log has caught up meanwhile.

@@ -338,3 +338,26 @@ func TestHalfACopyGoesOnlyOnceTheLogHasGoneOnWithoutIt(t *testing.T) {
 		r.log.extend(r.ledger.Term, 1)
 	}
 }
+
+func TestChunksShareAWriteAndOnlyAFewAreAnsweredBeforeIt(t *testing.T) {
+	c, answered := newSnapshotRig(t, 1), -1
+	r := c.receiver
+	r.incoming = &incoming{}
+	for n := range 2 * gatheredChunks {
+		pairs := wire.AppendBytes(wire.AppendBytes(nil, []byte(sourceKey(n))), make([]byte, smallPage-16))
+		r.storeChunk(r.incoming, chunk{pairs: pairs}, func(ok bool, _ ...byte) {
+			if ok {
+				answered = max(answered, n)
+			}
+		})
+	}
+	if answered+1 != gatheredChunks || len(r.jobs) != 1 {
+		t.Errorf("during the first write, %d chunks were answered and %d more writes waited", answered+1, len(r.jobs))
+	}
+	for ; len(c.events) > 0; c.events = c.events[1:] {
+		c.events[0]()
+	}
+	if answered+1 != 2*gatheredChunks || len(c.target) != 2*gatheredChunks {
+		t.Errorf("in the end %d chunks were answered and %d stored", answered+1, len(c.target))
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -95,6 +96,7 @@ func fill(t *testing.T, s *Store, id uint64, area byte, count int) {
 		for ; n < count && len(changes) < 4; n++ {
 			changes = append(changes, disk.Change{Key: bulkKey(area, n), Value: bulk(n)})
 		}
+		slices.Reverse(changes) // Like a checkpoint's, they go through the journal.
 		check(t, s.Share(id).State.Write(changes))
 	}
 }

@@ -161,6 +161,13 @@ func (m *shareModel) write(random *rand.Rand) (changes []disk.Change) {
 	state := map[string]string{}
 	maps.Copy(state, m.state)
 	key := func() []byte { return bytes.Repeat([]byte{byte(random.IntN(4) * 85)}, 1+random.IntN(3)) }
+	if m.state = state; random.IntN(3) == 0 {
+		changes = runOf(random, key(), 6, 6000)
+		for _, change := range changes {
+			state[string(change.Key)] = string(change.Value)
+		}
+		return changes
+	}
 	for range 1 + random.IntN(5) {
 		change := disk.Change{Key: key()}
 		switch random.IntN(8) {
@@ -175,7 +182,14 @@ func (m *shareModel) write(random *rand.Rand) (changes []disk.Change) {
 		}
 		changes = append(changes, change)
 	}
-	m.state = state
+	return changes
+}
+
+// runOf sets ascending keys, as a copy of a state does.
+func runOf(random *rand.Rand, prefix []byte, count, size int) (changes []disk.Change) {
+	for i := range count {
+		changes = append(changes, disk.Change{Key: fmt.Appendf(slices.Clip(prefix), "/%06d", i), Value: noise(random, size)})
+	}
 	return changes
 }
 

@@ -120,7 +120,9 @@ func (m muffledFS) vetBlob(path string) error {
 	})
 }
 
-func (m muffledFS) Link(old, path string) error { return ignore(m.watchedFS.Link(old, path)) }
+// Link renames, which every filesystem can. Pebble links only the tables that it ingests, and then removes their old names.
+func (m muffledFS) Link(old, path string) error { return ignore(m.watchedFS.Rename(old, path)) }
+
 func (m muffledFS) RemoveAll(path string) error { return ignore(m.watchedFS.RemoveAll(path)) }
 
 // MkdirAll does nothing: the folder is made with the store, and is missing only if damaged.

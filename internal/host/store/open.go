@@ -65,7 +65,7 @@ func open(dir string, opts Options) (*Store, error) {
 func load(dir string, opts Options, notices ...string) (*Store, error) {
 	MakeRoom(dir, opts)
 	s := &Store{dir: dir, opts: opts, fs: newWatchedFS(dir, opts), notices: notices, snapshots: map[*snapshot]struct{}{}}
-	s.appends.commit, s.writes.commit = s.commitLog, s.commitState
+	s.appends.commit, s.writes.commit = s.commitLog, s.commitWrites
 	s.appends.shareOf = func(op logOp) uint64 { return op.id }
 	s.claimReserve()
 	err := s.attempt(s.createIfAbsent)
@@ -153,7 +153,7 @@ func (s *Store) openFiles(adjust func(*pebble.Options)) (err error) {
 	if s.log, log, err = openSegmentLog(s.fs, s.path(currentName, logName), s.opts); err != nil {
 		return fmt.Errorf("log: %w", err)
 	}
-	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts, adjust); err != nil {
+	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts, ingesting(adjust)); err != nil {
 		return fmt.Errorf("state: %w", err)
 	}
 	s.logSyncs.Store(log.Log)
