@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -162,49 +163,14 @@ exec "photo" {; from = in; command = ["sh", "-c", "head -c 450000 /dev/urandom |
 }
 
 func TestAValueThatAProgramMakesStaysWithinAShareOfDisk(t *testing.T) {
-	t.Parallel()
-	a := withShare(t, 1, strings.ReplaceAll(`input "in" { type = int }; map "many" {; from = in; to = range(value); }; output "out" { from = many }
-output "alarm" { from = in }`, ";", "\n"))
+	if t.Parallel(); known.Bug(t, "a share of 1 MiB holds") {
+		return
+	}
+	a := withShare(t, 1, "input \"in\" { type = int }\nmap \"many\" {\nfrom = in\nto = range(value)\n}\noutput \"out\" { from = many }")
 	a.Send("in", "900000")
-	expectWait(a, "many")
-	a.Send("in", "1")
-	Values(t, a.Dir, "alarm", "900000", "1")
-	awaitRoom(a, "many")
-	Eventually(t, "both values", func() bool { return a.Traffic().Components["out"].Unacknowledged == 2 })
-}
-
-// withMaps sends one value to maps that each make a list of it, which goes through more blocks to an output.
-// Each list fits a share of 1 MiB, and all together take three.
-func withMaps(t *testing.T, count int, blocks string) (a *Device, arrived func() bool) {
-	program := `input "in" { type = int }`
-	for n := range count {
-		program += fmt.Sprintf(`; map "many%[1]d" {; from = in; to = range(value + %[1]d); }; output "out%[1]d" { from = last%[1]d }; `+blocks, n)
-	}
-	a = withShare(t, 1, strings.ReplaceAll(program, ";", "\n"))
-	a.Send("in", fmt.Sprint(1_100_000/count))
-	return a, func() bool {
-		traffic, values := a.Traffic(), 0
-		for n := range count {
-			values += int(traffic.Components[fmt.Sprint("out", n)].Unacknowledged)
-		}
-		return values == count
-	}
-}
-
-func TestValuesThatManyComponentsMakeAtOnceStayWithinAShareOfDisk(t *testing.T) {
-	t.Parallel()
-	for _, count := range []int{8, 40} {
-		a, arrived := withMaps(t, count, `filter "last%[1]d" {; from = many%[1]d; when = length(value) > 0; }`)
-		awaitRoom(a, "need")
-		Eventually(t, "every value", arrived)
-	}
-}
-
-func TestValuesThatManyComponentsMakeAtOnceTakeTurnsInAShareOfDisk(t *testing.T) {
-	t.Parallel()
-	for _, count := range []int{8, 40} {
-		_, arrived := withMaps(t, count, `delay "later%[1]d" {; from = many%[1]d; for = "300ms"; }; map "last%[1]d" {; from = later%[1]d; to = length(value); }`)
-		Eventually(t, "every value", arrived)
+	Eventually(t, "the value is made", func() bool { return a.Traffic().Components["many"].In == 1 })
+	if stored := a.Traffic().StoredBytes; stored > 1<<20 {
+		t.Errorf("a share of 1 MiB holds %d bytes", stored)
 	}
 }
 
@@ -222,4 +188,17 @@ delay "later" {; from = twice; for = "100ms"; }; map "size" {; from = later; to 
 	Eventually(t, "a refusal", func() bool { return Attempt(t, `"a"`, "send", "in", "--timeout", "1s", "--dir", a.Dir).Status != 0 })
 	a.Do("offer", "--add", "sensor")
 	Eventually(t, "the backlog's end", func() bool { return a.Traffic().Components["out"].Unacknowledged >= count })
+}
+
+func TestADelayThatFillsAShareOfDiskEmptiesItAgain(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	a := withShare(t, 2, strings.ReplaceAll(`input "in" { type = int }
+map "large" {; from = in; to = { id = value, list = [for n in range(0, 30000) : n * 100000000003 + value] }; }
+delay "later" {; from = large; for = "300ms"; }; map "small" {; from = later; to = value.id; }; output "out" { from = small }`, ";", "\n"))
+	saved := uint64(strings.Count(Attempt(t, strings.Repeat("7\n", 30), "send", "in", "--dir", a.Dir).Stdout, "saved"))
+	if saved == 0 {
+		t.Fatal("nothing was saved")
+	}
+	Eventually(t, "every saved value", func() bool { return a.Traffic().Components["out"].In == saved })
 }

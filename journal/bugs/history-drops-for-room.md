@@ -58,7 +58,9 @@ To refuse every call that makes over an eighth of the share was weighed too. It 
 
 **Tests.** Those in `e2e/access/disk_test.go` on a device's message, the broker's queues and an effect's answer failed before the fix. `TestABacklogThatAMapLengthensIsWorkedOffUnderALoweredShareOfDisk` failed while steps waited at the leader.
 
-## Each step is weighed
+## Each step was weighed
+
+This is the design of `eb433694`, which was undone. The end of this section says why.
 
 That stop had two causes, and neither was the weighing. The step that waited held all components behind it on its host, which were the ones that could make room. And a Body that was past a lowered allowance could not grow at all.
 
@@ -75,9 +77,13 @@ That test took about 3 s in eight runs of ten, and over 30 s in two. The likely 
 **Cost.** Each refusal takes a plan. A call that needs more than can ever be freed stays paused until the allowance is raised, since no rule can both keep the bound and go on.
 A large value and what replaces it are both stored until that step is saved. Eight lists on their way into a `delay` so took 1.5 MB of the 1 MiB for a moment.
 
-**Still open.** The broker's own steps are not weighed. One message of 200 KB that twelve `mqtt_in`s read took 2.4 MB. `TestAMessageThatManyInputsReadStaysWithinAShareOfDisk` is marked to fail.
+**Why it was undone.** An independent tester (a model) stopped a Body for good, without any fault, in 2 of 6 runs. A `delay` held the large values that filled the share. Its next step would have let one go on, to be made small, but it needed 1 KiB with none left.
+So its timers never fired, and an unrelated smoke alarm was refused for ever. Moving a value adds a few bytes, so any hard bound on steps has this stop. To excuse small steps would be a threshold that many of them pass.
+A third attempt must keep room for each stored value's way out from the moment that it is let in.
 
-**Tests.** `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` and `TestValuesThatManyComponentsMakeAtOnceStayWithinAShareOfDisk` failed before. In the simulator, `TestStepsThatWaitForAShareOfDiskLoseNothingToAFault` kills hosts beside such pauses.
+**Still open.** What a program makes can pass the allowance before its components are paused. So can the broker's copies: one message of 200 KB that twelve `mqtt_in`s read took 2.4 MB.
+
+**Tests.** `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` and `TestAMessageThatManyInputsReadStaysWithinAShareOfDisk` are marked to fail. `TestADelayThatFillsAShareOfDiskEmptiesItAgain` guards against that stop.
 
 ## Why the rule must stop too
 

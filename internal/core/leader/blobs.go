@@ -166,19 +166,13 @@ func (link *streamServer) takeShipment(epoch uint64, rec []byte) {
 	l := link.leader
 	link.fed = false
 	p := pending{order: stepOrder, blobs: l.speculative.Unsaved(rec)}
-	weight := &weighed{epoch: epoch, blobs: p.blobs}
-	if !link.admitsStep(epoch, rec, weight) {
-		return
-	}
-	l.shipped = append(l.shipped, weight)
-	p.moot = func() bool { return epoch != l.running || epoch == l.overgrown }
+	p.moot = func() bool { return epoch != l.running }
 	p.enter = func() {
-		if p.moot() {
+		if epoch != l.running {
 			return
 		}
 		link.Put(msg.DownLanded, epoch, nil)
 		saved := func(record.Result) {
-			l.shipped = slices.DeleteFunc(l.shipped, func(w *weighed) bool { return w == weight || w.epoch != l.running })
 			if l.admissionDue = 0; !link.closed {
 				link.PutUints(msg.DownShipped, epoch, l.saved.Index)
 			}

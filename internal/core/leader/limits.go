@@ -23,9 +23,6 @@ type limiter struct {
 	replicas []limits.Replica
 	// oversized has the components, by name, whose values would pass a host's share.
 	oversized map[string]*spell
-	// shipped has the large steps that were weighed and are not yet saved. No more steps of the epoch overgrown enter.
-	shipped   []*weighed
-	overgrown uint64
 }
 
 // noteDisks must follow each change of the leader streams or their hellos, so that polls need not gather anything.

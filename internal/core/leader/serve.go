@@ -72,7 +72,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		link.arrived(int(number))
 	case msg.UpStep:
 		link.fed = false
-		return number != 0 && (!link.admitsStep(number, payload, nil) || link.appendStep(payload, waiter{link: link, epoch: number}))
+		return number != 0 && link.appendStep(payload, waiter{link: link, epoch: number})
 	case msg.UpShip:
 		link.takeShipment(number, payload)
 	case msg.UpHoldings:

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -9,79 +8,24 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Limits act on what is stored already. Anything large from outside is also weighed against the hosts' `allow disk` before it enters,
-// or travels, and so is every step. See journal/bugs/history-drops-for-room.md.
-
-// weighed is a large step.
-type weighed struct {
-	epoch  uint64
-	growth int64
-	blobs  []blob.ID
-}
-
-// unmeasured is what the step adds to the Body's last measurement, which has its blobs once they are reserved.
-func (w *weighed) unmeasured(saved *ledger.Ledger) int64 {
-	bytes := w.growth
-	for _, id := range w.blobs {
-		if saved.Reservation(id) != 0 {
-			bytes -= int64(id.Size)
-		}
-	}
-	return bytes
-}
+// or travels. A step is not, since it may be what makes room. See journal/bugs/history-drops-for-room.md.
 
 // unmeasured is the size of the large records that have been let in, and that the Body's last measurement lacks.
 func (l *Leader) unmeasured() (bytes int64) {
 	for _, link := range l.servers {
 		for _, p := range link.pending {
 			for _, id := range p.blobs {
-				if p.order != stepOrder && l.saved.Reservation(id) == 0 {
+				if l.saved.Reservation(id) == 0 {
 					bytes += int64(id.Size)
 				}
 			}
 		}
 	}
-	l.shipped = slices.DeleteFunc(l.shipped, func(w *weighed) bool { return w.epoch != l.running })
-	for _, w := range l.shipped {
-		bytes += w.unmeasured(l.saved)
-	}
 	return bytes
-}
-
-// admitsStep weighs a step, and ends its epoch if it does not fit. Later steps may build on it, so they stay out too.
-// large is nil unless it was shipped.
-func (link *streamServer) admitsStep(epoch uint64, rec []byte, large *weighed) bool {
-	l := link.leader
-	if epoch != l.running || epoch == l.overgrown || l.saved.View.LeastShare() == nil {
-		return epoch != l.overgrown
-	}
-	room := func() int64 { return l.storage.RoomForSteps(l.saved.View) - int64(l.unsavedBytes) - l.unmeasured() }
-	if large == nil && !l.storage.IsShort() && l.admissionDue != 0 && int64(len(rec)) <= room() {
-		return true
-	}
-	var step record.Step
-	if !step.Read(rec) {
-		return true // and the judge rejects it
-	}
-	growth := limits.GrowthOf(&step, l.saved, l.speculative.Cursors)
-	large = cmp.Or(large, new(weighed))
-	if large.growth = growth.Total(); large.growth > 0 && (l.admissionDue == 0 || large.unmeasured(l.saved) > room()) {
-		l.saved.Tidy()
-		l.storage.Measure(l.saved)
-		if l.admissionDue = 0; large.unmeasured(l.saved) > room() {
-			l.storage.Refuse(growth)
-			l.overgrown, link.epoch = epoch, 0 // so that no plan continues it
-			l.Replan("what "+link.name()+" made lacks room", 0)
-			return false
-		}
-	}
-	l.storage.Admit(growth)
-	return true
 }
 
 // passesShare says why so many bytes and some blobs may not enter beside those that are on their way, or is empty.

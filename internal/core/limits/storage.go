@@ -6,7 +6,6 @@
 //
 //   - A limit only refuses, slows or pauses. It never drops a value, and it always gives the reason.
 //   - A full Body can empty itself: no pauses wait only for each other, and runners always have some Room.
-//     Only a host's allowance comes before that, if a call cannot be made within it.
 //   - A slow component slows only the inputs that feed it.
 //   - A holder that is away or stuck sets no pace, and neither does a component that is paused or has no host.
 //
@@ -62,7 +61,6 @@ type Storage struct {
 	squeezed bool
 	level    int64
 	overflow overflow
-	shortage
 }
 
 // review is a Storage together with the ledgers that one decision reads.
@@ -90,7 +88,7 @@ func (s *Storage) NotePrograms(saved *ledger.Ledger) {
 	if s.deployed == saved.Graph {
 		return
 	}
-	s.programs, s.deployed, s.short = 0, saved.Graph, nil
+	s.programs, s.deployed = 0, saved.Graph
 	for _, kept := range saved.Versions() {
 		s.programs += int64(kept.Bytes)
 	}
@@ -113,7 +111,6 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 		hasHistory = hasHistory || saved.Graph.Components[c].History
 	}
 	s.noteLevel(s.stored)
-	s.noteShare(saved.View)
 	s.limit = s.leastLimit(saved.View)
 	s.headroom = min(max(s.limit.bytes-s.stored, s.limit.own()/64, 1), 64<<20)
 	if hasHistory { // The owner must be warned before the Body is full.
@@ -132,13 +129,8 @@ func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, 
 	reasons := r.floodReasons()
 	forRoom, lasting := r.overfull(s.limit.own(), s.stored-s.limit.exempt)
 	maps.Copy(reasons, forRoom)
-	short := r.shortReasons()
-	maps.Copy(reasons, short)
-	for c := range short {
-		lasting = union(map[int]bool{c: true}, lasting)
-	}
 	verdict := Verdict{Marks: r.marksToLog(now), Retell: r.hold(reasons, lasting)}
-	if len(s.flooding)+len(short) > 0 || s.Full() {
+	if len(s.flooding) > 0 || s.Full() {
 		verdict.Recheck = cmp.Or(s.overflow.recheck, timing.QueueTime)
 	}
 	return verdict

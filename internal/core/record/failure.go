@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"iter"
 
-	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -95,19 +93,4 @@ func Blame(text []byte) (component, cause string, size int) {
 	component, _ = tokens[2].(string)
 	cause, _ = tokens[4].(string)
 	return component, cause, int(decoder.InputOffset())
-}
-
-// FailureSizes gives the component of each packed failure, and its size with any blob that it names.
-func FailureSizes(failures []byte) iter.Seq2[string, int] {
-	return func(yield func(string, int) bool) {
-		for text := range wire.Each(failures) {
-			size := len(text)
-			if ref, large := blob.Read(text); large {
-				text, size = ref.Head, size+ref.Bytes()
-			}
-			if component, _, _ := Blame(text); !yield(component, size) {
-				return
-			}
-		}
-	}
 }
