@@ -92,4 +92,5 @@ Once those within `keep` fill the room, the next can only be refused, be left ou
 So every reader of that input waits, in any system that keeps promises 2 and 3. Where refusals begin only changes how soon.
 
 A deploy refuses quotas of over half an allowance, so this needs a share that is lowered later, or disks that fill. It ends by itself as old values pass their `keep`. A rule with an input of its own goes on.
-`TestARuleBesideAFullHistoryMissesNoSavedValueAndGoesOnWithRoom` replaces the marked test, which asked that 3.2 MB be saved and kept within 1 MiB.
+`TestARuleBesideAFullHistoryMissesNoSavedValueAndGoesOnWithRoom` shows that nothing is lost meanwhile.
+An independent tester (a model) accepted that argument only for full disks. A share that conflicts with a quota is known as it is lowered, so a system could ask then. That stays open, and `TestARuleGoesOnThoughAHistoryOfItsInputHasReachedAShareOfDisk` is marked to fail.
