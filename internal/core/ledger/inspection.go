@@ -58,7 +58,7 @@ func (i *Inspection) Run() (found Finding, next record.Inspect, err error) {
 	start := folder{i.from.Kind, i.from.Folder}
 	first, _ := slices.BinarySearchFunc(i.folders, start, compareFolders)
 	runs, table, left := runsOf(i.moment.blocks), crc64.MakeTable(crc64.ECMA), inspectedBytes
-	found.Index = i.index
+	found.Index, i.moment.stored.state = i.index, &gapReader{Reader: i.moment.snapshot}
 	var head []byte
 	for _, f := range i.folders[first:] {
 		from := ""
