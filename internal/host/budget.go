@@ -46,8 +46,9 @@ type budget struct {
 	// later is the allowance of a later Body, unless the operator has set one.
 	later int64
 	small bool
-	// look asks for a survey.
-	look chan struct{}
+	// look asks for a survey of the disk, and of the Bodies' shares too if stale is set.
+	look  chan struct{}
+	stale atomic.Bool
 	// arrears is the part in which all Bodies catch up on large values.
 	arrears *semaphore.Weighted
 
@@ -98,7 +99,8 @@ func (b *budget) count(lives []*MemberRun) {
 	busy, over := 0, now()-b.countedAt >= surveyEvery*9/10
 	for _, l := range lives {
 		traffic := l.body.traffic.Load()
-		if traffic-l.body.counted >= busyBytes {
+		is := traffic-l.body.counted >= busyBytes || !over && l.body.isBusy.Load()
+		if l.body.isBusy.Store(is); is {
 			busy++
 		}
 		if over {
@@ -115,6 +117,8 @@ type usage struct {
 	// traffic counts the bytes of all its events, and counted those before the present count.
 	traffic atomic.Int64
 	counted int64
+	// isBusy is set while the budget counts it so.
+	isBusy  atomic.Bool
 	granted atomic.Pointer[portion]
 }
 
@@ -140,12 +144,21 @@ func (b *Body) use(events []schedule.Event) {
 
 // Uses notes bytes that have come in for the Body.
 func (b *Body) Uses(bytes int64) {
-	if total := b.traffic.Add(bytes); total/lookBytes != (total-bytes)/lookBytes {
+	switch total := b.traffic.Add(bytes); {
+	case total/lookBytes == (total-bytes)/lookBytes:
+	case b.isBusy.Load():
+		b.host.budget.reviewDisk()
+	default:
 		b.host.budget.review()
 	}
 }
 
 func (b *budget) review() {
+	b.stale.Store(true)
+	b.reviewDisk()
+}
+
+func (b *budget) reviewDisk() {
 	select {
 	case b.look <- struct{}{}:
 	default:

@@ -39,13 +39,14 @@ func (h *Host) watchSurroundings() {
 		old := h.surroundings.Load()
 		found := &surroundings{addrs: old.addrs, starved: old.starved, calendar: old.calendar}
 		var measured chan struct{}
+		stale := true
 		select {
 		case <-h.ctx.Done():
 			return
 		case measured = <-h.remeasure:
 			found.space = h.storage.space()
 		case <-h.budget.look:
-			found.space = h.storage.space()
+			found.space, stale = h.storage.space(), h.budget.stale.Swap(false)
 		case <-tick.C:
 			h.storage.tend()
 			found = h.survey()
@@ -54,14 +55,16 @@ func (h *Host) watchSurroundings() {
 		found.shared, found.crowded = h.crowded(found.starved)
 		// One thread costs latency, so it is for when cores are short and longer waves can save no more.
 		h.loop.SetCrowded(found.starved && h.holdsLongest())
-		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
 			old.diskFree != found.diskFree || old.of != found.of || old.calendar != found.calendar ||
 			old.starved != found.starved || old.shared != found.shared || old.crowded != found.crowded
 		if changed {
 			h.surroundings.Store(found)
+		} else if !stale {
+			continue
 		}
+		lives := h.lives()
 		if measured != nil {
 			close(measured)
 		}
