@@ -50,10 +50,10 @@ func (a *Arbiter) upheld(finding ledger.Finding) bool {
 }
 
 func (a *Arbiter) unanimous(finding ledger.Finding) bool {
-	holders := a.member.View().Holders
-	return len(holders.Outgoing) == 0 && !slices.ContainsFunc(a.voters(), func(replicaID uint64) bool {
+	v := a.member.View()
+	return len(v.Holders.Outgoing) == 0 && !slices.ContainsFunc(v.Holders.Voters, func(replicaID uint64) bool {
 		found, _ := a.findingOf(replicaID)
-		return found != finding
+		return found != finding && !v.Blinded(replicaID)
 	})
 }
 
