@@ -55,6 +55,7 @@ func (m *Member) setProgram(program *Program) {
 
 // followProgram takes the deployed program from this member's own ledger, once that has it.
 func (m *Member) followProgram(saved *ledger.Ledger) {
+	m.takePrepared()
 	switch hash, program := saved.Graph.Hash, m.Program(); {
 	case hash != m.View().Program || hash.IsZero():
 	case m.remote():

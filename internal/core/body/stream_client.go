@@ -31,6 +31,8 @@ type streamClient struct {
 	shaky   bool
 	// asked is the program that has been asked for on this leader stream.
 	asked ident.Hash
+	// prepared is the one that is built ahead of its deploy, or nil.
+	prepared *preparation
 	// start gathers the pieces of a start.
 	start []byte
 	// arrived counts the bytes of values that the leader has not been told have come.
@@ -98,6 +100,7 @@ func (m *Member) pollStreamClient() {
 		}
 	}
 	m.offerSealKey()
+	m.takePrepared()
 	if hash := m.View().Program; u.welcomed && m.lacks(hash) && u.asked != hash {
 		u.asked = hash
 		u.leaderStream.Put(msg.UpProgram, 0, nil)
@@ -114,6 +117,7 @@ func (m *Member) hangUp() {
 		if m.brokerLink != nil {
 			m.brokerLink.StreamLost()
 		}
+		m.dropPrepared()
 		m.streamClient = streamClient{streams: m.streamClient.streams}
 		m.worker.Stop()
 	}
@@ -161,6 +165,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 			m.fetchProgram(hash, payload)
 		}
 		m.streamClient.asked = ident.Hash{}
+	case msg.DownPrepare:
+		m.prepare(number, payload)
 	case msg.DownTime:
 		m.clock.Ask(m.streamClient.leaderStream)
 	case msg.DownTimeAnswer:

@@ -22,7 +22,9 @@ type pending struct {
 	last  uint64
 	blobs []blob.ID
 	// moot reports whether the verdict on the record no longer depends on its blobs. It may be nil.
-	moot  func() bool
+	moot func() bool
+	// ready is asked once the blobs are saved, and reports whether the record waits for nothing else. It may be nil.
+	ready func() bool
 	enter func()
 }
 
@@ -37,7 +39,7 @@ type reserver struct {
 
 // await calls a record's enter once it may go in the log.
 func (link *streamServer) await(p pending) {
-	if len(p.blobs) == 0 && !link.awaits(p.order) {
+	if len(p.blobs) == 0 && p.ready == nil && !link.awaits(p.order) {
 		p.enter()
 		return
 	}
@@ -85,7 +87,7 @@ func (l *Leader) pollBlobs() {
 		for i := 0; i < len(link.pending) && !link.closed; i++ {
 			p := link.pending[i]
 			moot := p.moot != nil && p.moot()
-			if !moot && !l.secure(link, p.blobs) || p.order != 0 && slices.Contains(held, p.order) {
+			if !moot && !l.secure(link, p.blobs) || p.order != 0 && slices.Contains(held, p.order) || p.ready != nil && !p.ready() {
 				held = append(held, p.order)
 				continue
 			}

@@ -34,6 +34,8 @@ type replanner struct {
 	// deployed is set from a deploy until its first plan has been weighed against other leaders.
 	deployed bool
 	idle     idlePlan
+	// preparations counts those of deploys.
+	preparations uint64
 }
 
 // Replan asks for a new plan within delay.

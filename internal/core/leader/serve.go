@@ -29,6 +29,8 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		return ok
 	case msg.UpProgram:
 		link.Put(msg.DownProgram, 0, l.saved.Source())
+	case msg.UpPrepared:
+		link.prepared = number
 	case msg.UpCaller:
 		caller, ok := msg.Decode[*service.Caller](payload)
 		link.caller = caller
@@ -39,8 +41,10 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		question, ok := msg.Decode[query.Question](payload)
 		if l.denies(link.caller) {
 			link.turnDown(number, service.Denial())
+		} else if question.Preview != nil {
+			link.answerPreview(number, question)
 		} else {
-			link.answerAsLeader(number, question)
+			link.answerAsLeader(number, func() msg.Reply { return l.answer(question) })
 		}
 		return ok
 	case msg.UpSend, msg.UpResend:
@@ -89,11 +93,11 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 
 // answerAsLeader answers once a majority has confirmed the lead. A leader that is cut off does not
 // notice at once, and the others may already have saved newer values.
-func (link *streamServer) answerAsLeader(operation uint64, question query.Question) {
+func (link *streamServer) answerAsLeader(operation uint64, answer func() msg.Reply) {
 	l := link.leader
 	l.member.Replica.ConfirmLead(func() {
 		if !link.closed && !l.broken {
-			link.reply(operation, l.answer(question))
+			link.reply(operation, answer())
 		}
 	})
 }
@@ -177,7 +181,11 @@ func (link *streamServer) takeSubmit(operation uint64, text []byte) {
 			return
 		}
 		by := link.caller
-		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(by, operation, command) }})
+		p := pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(by, operation, command) }}
+		if command.Deploy != nil && command.Deploy.Program != nil && !link.leader.denies(by) {
+			link.leader.prepare(&p, &command)
+		}
+		link.await(p)
 	}
 }
 

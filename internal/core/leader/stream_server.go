@@ -54,6 +54,9 @@ type streamServer struct {
 	// The member knows that the log is saved up to fulfilled.
 	foretelling, foretold, fulfilled uint64
 
+	// prepared is the last preparation that the member has answered.
+	prepared uint64
+
 	pending  []pending
 	holdings msg.Holdings
 	shelved  []shelfItem

@@ -43,6 +43,7 @@ const (
 
 	UpBrokerArrived // bytes of DownBroker that have come
 	UpShelf         // a blind holder's listing; see package depot
+	UpPrepared      // the number of a DownPrepare, whose program is built or cannot be
 )
 
 // What the leader sends down.
@@ -82,7 +83,11 @@ const (
 	DownReturn        // epoch; a briefing.Return, ahead of the start or DownHold that it is for
 	DownShelf         // that listing; orders for sealed blobs
 	DownScreens       // a screen.Roster
+	DownPrepare       // a number; a program that may soon be deployed, or nothing if it was not
 )
+
+// PrepareSince is the first version in which members build a program ahead of its deploy.
+const PrepareSince = 6
 
 // Hello is what a leader needs to know to plan for a member.
 type Hello struct {

@@ -21,6 +21,9 @@ type Deploy struct {
 	// Hash and Edit stand for Program in the chain. The ledger fills them in.
 	Hash ident.Hash  `json:"hash,omitzero"`
 	Edit *shape.Edit `json:"edit,omitempty"`
+
+	// stored is the StoredProgram, once it is Encoded.
+	stored []byte
 }
 
 // Change says what a deploy does to one component.

@@ -122,8 +122,17 @@ func (a *Ack) Outcomes() (results, failures []byte) {
 	return results, failures
 }
 
+// Encoded returns a copy whose StoredProgram costs nothing more. Its program must not change.
+func (d Deploy) Encoded() *Deploy {
+	d.stored = d.StoredProgram()
+	return &d
+}
+
 // StoredProgram is what the log holds of a deploy's program: all of it, or a Ref that has its outline.
 func (d *Deploy) StoredProgram() []byte {
+	if d.stored != nil {
+		return d.stored
+	}
 	if d.Whole == nil {
 		return graph.EncodeProgram(d.Program)
 	}
