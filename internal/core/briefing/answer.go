@@ -95,8 +95,8 @@ func (s survey) elsewhere(c int) (earliest record.Origin, timers, seen int64) {
 	}
 	log, earliest, timers := s.Speculative, record.Through(s.Now), s.Now
 	mayPark := len(s.waits.Values) > 0 || s.downstream != nil && s.downstream[c]
-	visited := map[place]bool{}
-	for queue := []place{{c: c}}; len(queue) > 0; queue = queue[1:] {
+	visited := make([]byte, len(log.Graph.Nodes)) // with a bit for either place
+	for queue := append(make([]place, 0, 64), place{c: c}); len(queue) > 0; queue = queue[1:] {
 		at, node, stopped := queue[0], log.Graph.Nodes[queue[0].c], s.stops.Has(queue[0].c)
 		if origin, known := stall.BeforeTimers(log, at.c); known && at.beyond && !stopped && !s.waits.Timers[at.c].Begun {
 			earliest.Lower(origin)
@@ -120,8 +120,12 @@ func (s survey) elsewhere(c int) (earliest record.Origin, timers, seen int64) {
 				earliest.Lower(origin)
 			}
 			from := log.Graph.Streams[stream].Owner
-			if next := (place{from, at.beyond || !s.isHere(from) || s.stops.Has(from) || mayPark}); from != at.c && !visited[next] {
-				visited[next], queue = true, append(queue, next)
+			next, bit := place{from, at.beyond || !s.isHere(from) || s.stops.Has(from) || mayPark}, byte(1)
+			if next.beyond {
+				bit = 2
+			}
+			if from != at.c && visited[from]&bit == 0 {
+				visited[from], queue = visited[from]|bit, append(queue, next)
 			}
 		}
 	}

@@ -83,6 +83,7 @@ type Broker struct {
 	ports    []*session
 	followed *view.View
 	// families has the outputs among them, by kin, and lineups the inputs.
+	outputs  []*session
 	families [][]*session
 	lineups  []*lineup
 	intake   intake
@@ -146,7 +147,7 @@ func (b *Broker) Due() time.Duration {
 	for _, l := range b.listeners {
 		due = min(due, l.due(), b.absenceDue(l))
 	}
-	for _, s := range b.ports {
+	for _, s := range b.outputs {
 		if len(s.Port.chunks) > 0 && !s.Port.waits {
 			due = min(due, s.Port.retryAt)
 		}

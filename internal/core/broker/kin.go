@@ -22,8 +22,8 @@ func (b *Broker) findKin() {
 		}
 		return c
 	}
-	outputs := slices.DeleteFunc(slices.Clone(b.ports), func(s *session) bool { return !g.IsOutbox(s.Port.stream) })
-	for _, s := range outputs {
+	b.outputs = slices.DeleteFunc(slices.Clone(b.ports), func(s *session) bool { return !g.IsOutbox(s.Port.stream) })
+	for _, s := range b.outputs {
 		g.Upstream(s.Port.component, func(c int) bool {
 			_, seen := elder[c]
 			if seen {
@@ -34,7 +34,7 @@ func (b *Broker) findKin() {
 		})
 	}
 	byEldest := map[int][]*session{}
-	for _, s := range outputs {
+	for _, s := range b.outputs {
 		c := eldest(s.Port.component)
 		byEldest[c] = append(byEldest[c], s)
 	}
@@ -69,10 +69,13 @@ func noteBeside(family []*session, kin shape.Kin) {
 
 // tendPorts publishes what the outputs hold.
 func (b *Broker) tendPorts() {
-	for _, s := range b.ports {
+	for _, s := range b.outputs {
 		s.Port.waits = false // One that this step does not get to is due in the next.
 	}
 	for i, family := range b.families {
+		if !b.tired() && !slices.ContainsFunc(family, func(s *session) bool { return b.hasReady(s.Port) }) {
+			continue
+		}
 		lanes := b.families[i : i+1]
 		if len(family) > 1 {
 			lanes = b.lanesOf(family)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -18,9 +19,14 @@ const outboxReadBytes = 64 << 10
 // hasUnread reports whether an output has published all that it has read, and may read more.
 func (b *Broker) hasUnread(p *port) bool {
 	meta := b.program.Metadata()
+	return p.hasMore(meta) && meta.Graph.IsOutbox(p.stream) && !meta.View.Held && b.program.Readable(p.stream)
+}
+
+// hasMore reports whether an output has published all that it has read, but not all that there is.
+func (p *port) hasMore(meta *judge.Metadata) bool {
 	flow := &meta.Flows[p.stream]
 	published := max(flow.Acked, p.took)
-	return meta.Graph.IsOutbox(p.stream) && p.read <= published && published < flow.Head && !meta.View.Held && b.program.Readable(p.stream)
+	return p.read <= published && published < flow.Head
 }
 
 // hasReady reports whether an output has a value to publish, and reads more if it must.

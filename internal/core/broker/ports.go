@@ -138,9 +138,11 @@ func (b *Broker) QueuedForInputs() map[uint64]int {
 
 // portsHaveWork reports whether the program has changed, has published something, or has room for what waits.
 func (b *Broker) portsHaveWork() bool {
-	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
-		return b.hasUnread(s.Port) || b.mayAdvance(s)
-	}) || slices.ContainsFunc(b.rests, b.isOver) || slices.ContainsFunc(b.families, b.mayStopWaiting)
+	meta := b.program.Metadata()
+	return meta.View != b.followed ||
+		slices.ContainsFunc(b.outputs, func(s *session) bool { return s.Port.hasMore(meta) && b.hasUnread(s.Port) }) ||
+		slices.ContainsFunc(b.lineups, func(l *lineup) bool { return l.waits && slices.ContainsFunc(l.inputs, b.mayAdvance) }) ||
+		slices.ContainsFunc(b.rests, b.isOver) || slices.ContainsFunc(b.families, b.mayStopWaiting)
 }
 
 // cutPorts moves what the step has done to inboxes and outboxes into its record, whose feeds lie in a borrowed buffer.

@@ -81,9 +81,15 @@ func (k *Carry) matchComponent(b *Metadata, old, c int) {
 }
 
 func (k *Carry) matchEdges(from *graph.Graph, old, c int) {
-	byStream := map[int][]int{}
 	// A block that gains or loses its pairer hands its connections to that, or takes them back.
 	moves := isPaired(from, old) != isPaired(k.Graph, c)
+	if before, after := from.Nodes[old], k.Graph.Nodes[c]; !moves && before.Ins == 1 && after.Ins == 1 { // as most have
+		if k.Streams[k.Graph.Edges[after.In].Stream] == from.Edges[before.In].Stream {
+			k.Edges[after.In] = before.In
+		}
+		return
+	}
+	byStream := map[int][]int{}
 	for _, edge := range edgesOf(from, old, moves) {
 		byStream[from.Edges[edge].Stream] = append(byStream[from.Edges[edge].Stream], edge)
 	}
