@@ -9,9 +9,6 @@ import (
 // of its own, the others would wait for its sync. See journal/wave-gathering.md.
 const waveSpread = 500 * time.Microsecond
 
-// longestGather bounds the wait for a crowd.
-const longestGather = 2 * time.Millisecond
-
 func (b *Broker) noteWave(from *listener, next, now time.Duration) {
 	if !slices.ContainsFunc(b.listeners, func(l *listener) bool { return len(l.inbox) > 0 }) {
 		b.firstWaveAt = now
@@ -22,15 +19,9 @@ func (b *Broker) noteWave(from *listener, next, now time.Duration) {
 }
 
 // AwaitsWaveUntil is when to give up on a listener's wave that is due together with those that wait. It is 0 if none is.
-// Waves of quiet listeners also wait for the next of a crowded one, whose commit they then share.
 func (b *Broker) AwaitsWaveUntil() time.Duration {
-	quiet := !slices.ContainsFunc(b.listeners, func(l *listener) bool { return len(l.inbox) > 0 && l.expected != 0 })
 	for _, l := range b.listeners {
-		switch ahead := l.expected - b.firstWaveAt; {
-		case l.expected == 0 || len(l.inbox) > 0:
-		case quiet && ahead > 0 && ahead <= longestGather:
-			return l.expected + waveSpread
-		case ahead.Abs() < waveSpread:
+		if l.expected != 0 && len(l.inbox) == 0 && (l.expected-b.firstWaveAt).Abs() < waveSpread {
 			return b.firstWaveAt + waveSpread
 		}
 	}
