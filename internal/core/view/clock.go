@@ -99,6 +99,9 @@ func (c *Clock) KeptLag(r *Retiming) int64 {
 // After returns the Clock as of a plan that has a Retiming.
 func (c Clock) After(plan *Plan) Clock {
 	r := plan.Retiming
+	if r.Last != 0 && len(c.Outages) == keptOutages {
+		c = c.withoutOldestOutage()
+	}
 	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
 	c.Lag = c.KeptLag(r) + r.Lag
 	c.Unsynced = r.Unsynced || c.Unsynced && !r.Fresh && !r.Synced

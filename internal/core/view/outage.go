@@ -1,12 +1,13 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// keptOutages bounds the list. Older ones are joined, which can only make a timer late.
+// keptOutages bounds the list. Times from before an older one count as from before the next.
 const keptOutages = 16
 
 // Outage is a time for which nobody kept the Body's time. Only calendars say how long it was, and they may be
@@ -88,6 +89,20 @@ func (c *Clock) untimedSince(epoch uint64) bool {
 		slices.ContainsFunc(c.Outages, func(o Outage) bool { return epoch < o.Before && o.Jumped < -int64(timing.ClockTolerance) })
 }
 
+// withoutOldestOutage makes room for another. What it did to its times beyond the next one, and beyond its margin, becomes a Correction.
+// See journal/bugs/old-outages-move-times.md.
+func (c Clock) withoutOldestOutage() Clock {
+	oldest := c.Outages[0]
+	c.Outages = c.Outages[1:]
+	by := oldest.moves() - c.Outages[0].moves()
+	if by -= min(max(by, 0), oldest.margin()); by != 0 {
+		corrections := c.earlierCorrections(true)
+		at, _ := slices.BinarySearchFunc(corrections, oldest.Before, func(c Correction, before uint64) int { return cmp.Compare(c.Before, before) })
+		c.Corrections = slices.Insert(corrections, at, Correction{Before: oldest.Before, By: by})
+	}
+	return c
+}
+
 // outagesAfter returns the outages as of a plan. The Clock is that from before it.
 func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
@@ -99,12 +114,15 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 		}
 		for i := range outages {
 			earlier := &outages[i]
+			if i == 0 && earlier.Behind > 0 { // The one that it was behind is gone.
+				begun.Behind = max(earlier.Behind-earlier.Jumped, 0)
+			}
 			if begun.Behind = max(begun.Behind, -earlier.Jumped); !r.Soon {
 				repaid := max(earlier.Stepped, 0)
 				earlier.Repaid, earlier.Jumped, earlier.Soon, earlier.Stepped = earlier.Repaid+repaid, earlier.Jumped-repaid, false, 0
 			}
 		}
-		if outages = append(outages, begun); len(outages) > keptOutages {
+		if outages = append(outages, begun); len(outages) > keptOutages { // only before version 6
 			outages[0].Before, outages[0].Last, outages[0].Lag = outages[1].Before, outages[1].Last, max(outages[0].Lag, outages[1].Lag)
 			outages = slices.Delete(outages, 1, 2)
 		}

@@ -94,7 +94,7 @@ func TestStepsThatSumToZeroAgeNothing(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		var l timeline
 		ages := map[stamp]time.Duration{}
-		for range 1 + random.IntN(keptOutages) {
+		for range 1 + random.IntN(2*keptOutages) {
 			gap := time.Duration(random.IntN(3)) * time.Hour
 			[]func(time.Duration){l.start, l.startSoon}[random.IntN(2)](gap)
 			for s := range ages {
@@ -139,13 +139,37 @@ func TestOldOutagesAreJoined(t *testing.T) {
 	}
 }
 
+func TestAWrongDateCountsForNothingAfterAnyNumberOfOutages(t *testing.T) {
+	const year = 8760 * time.Hour
+	for name, c := range map[string]struct{ before, after func(*timeline) }{
+		"founded without a date": {func(l *timeline) { l.startUnset(); l.step(50 * year) }, func(*timeline) {}},
+		"an old date throughout": {func(l *timeline) { l.start(0); l.start(0); l.step(-year) }, func(l *timeline) { l.step(year) }},
+	} {
+		var l timeline
+		var stamps []stamp
+		c.before(&l)
+		for range 3 * keptOutages {
+			stamps = append(stamps, l.stamp())
+			l.start(0)
+		}
+		c.after(&l)
+		if i := slices.IndexFunc(stamps, func(s stamp) bool { return l.age(s) != 0 }); i >= 0 {
+			t.Errorf("%s: a stamp from before outage %d is %v old", name, i+1, l.age(stamps[i]))
+		}
+	}
+}
+
 // Values are ordered by their times. See journal/bugs/timer-between-two-outages.md.
 func TestTimesKeepTheirOrderThroughAnyOutagesAndSteps(t *testing.T) {
 	for seed := range uint64(5000) {
 		random, l := rand.New(rand.NewPCG(seed, 0)), new(timeline)
 		var stamps []stamp
 		l.start(0)
-		for range 1 + random.IntN(keptOutages-1) {
+		most := keptOutages - 1
+		if seed%10 == 0 {
+			most = 6 * keptOutages
+		}
+		for range 1 + random.IntN(most) {
 			stamps = append(stamps, l.stamp())
 			jump := int64(random.IntN(20)) * []int64{1e8, 1e9, 1e11}[random.IntN(3)]
 			fresh := Retiming{Fresh: true, Gap: jump + 1, Margin: 6e8, Soon: random.IntN(2) == 0, Unset: random.IntN(8) == 0}
