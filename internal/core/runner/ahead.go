@@ -27,8 +27,12 @@ func (u *unit) placeAhead(t *timer, due record.Origin, last, next *record.Origin
 		due.Tie = uint64(u.index)<<32 | u.countEmitted()&math.MaxUint32
 	}
 	// Later ones have passed it while it stood still. It follows them from here on, or it would do so on some paths only.
-	late := record.Origin{Time: max(u.passed, u.runner.Returned.At), Seq: record.TimerSeq, Tie: passedTie | t.overdueTie()}
-	if t.order < u.passed && late.Compare(&due) > 0 {
+	// Unlike a plan, the end of a pause stops no step that is on its way, so the log may not show them yet.
+	passed, back := u.passed, u.runner.Returned.At
+	if back > u.runner.planned {
+		passed = max(passed, back)
+	}
+	if late := t.placeAt(max(passed, back)); t.order < passed && late.Compare(&due) > 0 {
 		due = late
 	}
 	return due.Ahead(turn.Turn())
@@ -36,6 +40,16 @@ func (u *unit) placeAhead(t *timer, due record.Origin, last, next *record.Origin
 
 // passedTie marks a timer that is ahead with a later place than its own.
 const passedTie = 1 << 63
+
+// placeAt returns such a place. Timers that share its time go by when they were due, and then by component.
+func (t *timer) placeAt(at int64) record.Origin {
+	const exact = passedTie / componentTies / 2 // three days, beyond which the tie has room only for microseconds
+	lateness := uint64(max(at-max(t.order, 0), 0))
+	if lateness > exact {
+		lateness = exact + (lateness-exact)/(2*componentTies)
+	}
+	return record.Origin{Time: at, Seq: record.TimerSeq, Tie: t.unit.tieAt(^(lateness * componentTies))}
+}
 
 func wasPassed(origin *record.Origin) bool { return origin.IsAhead() && origin.Due().Tie >= passedTie }
 

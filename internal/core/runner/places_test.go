@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,4 +123,65 @@ func TestTimersThatGoAheadKeepTheirPathsInOrderBesideAJoinThatWaits(t *testing.T
 	o.without()
 	o.live(o.now + int64(15*time.Second))
 	o.shows("out", "1 -1 2 -2 -1 -2 -4 3 -3 -3")
+}
+
+func TestATimerThatReturnsFollowsOneWhoseStepIsStillOnItsWay(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};
+		sequence "near" {; from = far; key = value; steps = [{ emit = -value }, { wait = "20s", emit = 0 }];}; output "out" { from = [far, near] }`)
+	o.lasting = true
+	o.move(2, []string{"near"})
+	start := o.now
+	o.tellLater("door", "1")
+	o.tellLater("door", "2")
+	door, far := o.positions([]string{"door"})[0], o.positions([]string{"far"})[0]
+	o.pause(door, far)
+	o.tellLater("door", "3")
+	o.live(start + int64(19*time.Second))
+	sites := o.sites
+	o.sites, o.frozen, o.now = sites[:1], true, start+int64(21*time.Second)
+	for near := sites[1]; ; { // It fires its timers, and then its link stands still.
+		pass(&near.down, len(near.down))
+		if near.Round(o.now); len(near.units[o.positions([]string{"near"})[0]].pending) < 2 {
+			break
+		}
+		pass(&near.up, len(near.up))
+	}
+	o.pause(door)
+	o.live(o.now + int64(time.Second))
+	o.sites, o.frozen = sites, false
+	o.live(o.now + int64(time.Second))
+	o.shows("out", "1 -1 2 -2 0 0 10 -10 20 -20")
+}
+
+func TestTwoClocksThatReturnToJoinsInARowShareNoTurn(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; interval "one" { every = "1h" }; interval "two" { every = "61m" };
+		map "ten" {; from = one; to = 10;}; map "twenty" {; from = two; to = 20;};
+		merge "first" {; from = [door, ten]; if_stuck = "wait";}; merge "second" {; from = [first, twenty]; if_stuck = "wait";};
+		map "same" {; from = second; to = value;}; map "less" {; from = same; to = -value;}; output "out" { from = [door, second, less] }`)
+	o.without("one", "two")
+	o.live(o.now + int64(62*time.Minute))
+	o.tellLater("door", "1")
+	o.without("one", "out")
+	o.without("out")
+	o.without()
+	o.shows("out", "10 -10 20 -20 1 1 -1")
+}
+
+func TestTimersThatReturnTogetherKeepTheirOrderToTheNanosecond(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; filter "even" {; from = door; when = value == 2;}; filter "odd" {; from = door; when = value == 1;};
+		delay "second" {; from = even; for = "10s";}; delay "first" {; from = odd; for = "10s";}; output "out" { from = [second, first] }`)
+	o.lasting = true
+	o.tell("door", "1")
+	o.tell("door", "2")
+	paused := o.positions([]string{"door", "second", "first"})
+	slices.Sort(paused)
+	o.pause(paused...)
+	o.tellLater("door", "3")
+	o.live(o.now + int64(15*time.Second))
+	o.pause(paused[0])
+	o.live(o.now + int64(time.Second))
+	o.shows("out", "1 2")
 }
