@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -87,6 +88,11 @@ func (link *streamServer) answerRunner(question []byte) bool {
 		return false
 	}
 	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Lasting: l.storage.Lasting, Now: l.enteredThrough()}
+	if len(source.Lasting) > 0 {
+		if host, found := local.Watcher[interface{ ToldLasting(uint64, []int) }](l.member.Env); found {
+			host.ToldLasting(l.running, source.Lasting)
+		}
+	}
 	if l.speculative.Graph.UsesBroker && !l.brokerFailed {
 		source.Await = l.awaitMessages
 	}

@@ -7,11 +7,8 @@ import (
 
 // witnessOf returns one for a new runner, if the host is simulated and wants that.
 func witnessOf(env local.Env) runner.Witness {
-	switch env := env.(type) {
-	case interface{ Witness() runner.Witness }:
-		return env.Witness()
-	case interface{ Unwrap() local.Env }:
-		return witnessOf(env.Unwrap())
+	if host, found := local.Watcher[interface{ Witness() runner.Witness }](env); found {
+		return host.Witness()
 	}
 	return nil
 }

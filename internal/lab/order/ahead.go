@@ -40,11 +40,20 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 
 // noteReturn follows a timer that has gone ahead as if it were due at a time. That may be its return, if a later one has passed it.
 func (j *Judge) noteReturn(made *call, at int64) {
-	if due := made.due.At; at > due && at <= made.present+leeway && due < j.log.Corrected(j.latestAhead) {
+	if at > made.due.At && at <= made.present+leeway && (j.paused || j.wasPassed(made)) { // After a pause, the step that did so may be on its way.
 		made.ahead.follows = view.Noted{At: at, Epoch: j.runners}
-	} else if due > j.log.Corrected(j.latestAhead) {
-		j.latestAhead = made.due
 	}
+}
+
+// wasPassed reports whether a timer's component, or one behind it, has taken anything from a later timer that went ahead.
+func (j *Judge) wasPassed(timer *call) bool {
+	isLater := func(made *call) bool { return made.ahead != nil && !j.wasDueBy(made.ahead.timer, timer.due.At) }
+	for c, p := range j.parts {
+		if (c == timer.component || p.upstream[timer.component]) && slices.ContainsFunc(p.calls, isLater) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAheadOfTurn reports whether a value stems from a timer that went ahead of the same turn, or of an earlier one that a join was past.
@@ -53,9 +62,9 @@ func (j *Judge) isAheadOfTurn(v *value, turn *lead) bool {
 		return false
 	}
 	order := new(v.from.ahead.at(j.clock)).Compare(new(turn.at(j.clock)))
-	wasPast := func(made *call) bool { // It had taken something from that turn on.
-		return slices.ContainsFunc(j.parts[made.component].calls[:made.number], func(before *call) bool {
-			return before.ahead != v.from.ahead && before.at(j.clock).Time >= v.from.ahead.at(j.clock).Time
+	wasPast := func(made *call) bool { // It is a join, and had taken something from that turn on.
+		return len(j.parts[made.component].inlets) > 1 && slices.ContainsFunc(j.parts[made.component].calls[:made.number], func(before *call) bool {
+			return before.ahead != v.from.ahead && before.at(j.clock).Time >= turn.at(j.clock).Time
 		})
 	}
 	return order == 0 || order < 0 && slices.ContainsFunc(j.ancestry(v.from), func(made *call) bool { return made.ahead == v.from.ahead && wasPast(made) })
@@ -65,11 +74,11 @@ func (j *Judge) isAheadOfTurn(v *value, turn *lead) bool {
 func (j *Judge) maySkip(timer *call, stopped int) bool {
 	p, at := j.parts[timer.component], j.parts[stopped]
 	switch {
-	case !slices.Contains(timer.away, stopped): // The log does not say whether its pause is lasting.
+	case j.Lasting[Pause{timer.epoch, stopped}]:
 		return true
 	case at.live && at.timed && j.isSource(stopped) || j.closesLoop(stopped):
 		return true
-	case j.graph.Components[stopped].Edge == shape.Input && j.passesInputs(timer.component):
+	case j.graph.Components[stopped].Edge == shape.Input && slices.Contains(timer.away, stopped) && j.passesInputs(timer.component):
 		return true
 	}
 	return !p.judged && len(p.sources) > 1
@@ -142,10 +151,15 @@ func (j *Judge) isAheadOf(first, later *call) bool {
 		return false
 	}
 	turn, other := first.ahead.at(j.clock), later.at(j.clock)
-	if later.ahead != nil && !later.ahead.pushed && !j.wasDueBy(first.ahead.timer, j.log.Corrected(later.ahead.follows)) && !slices.Contains(first.stopped, later.ahead.timer.component) {
+	if later.ahead != nil && !later.ahead.pushed && !j.follows(later.ahead, first.ahead) && !slices.Contains(first.stopped, later.ahead.timer.component) {
 		return turn.Compare(new(later.ahead.at(j.clock))) < 0
 	}
 	return turn.Compare(&other) <= 0
+}
+
+// follows reports whether a timer went after another for being passed. Those that returned together keep their order.
+func (j *Judge) follows(timer, other *lead) bool {
+	return timer.follows != other.follows && j.wasDueBy(other.timer, j.log.Corrected(timer.follows))
 }
 
 // isPastLead reports whether later stems from a timer that went ahead of a turn, and first has its place behind that turn.

@@ -36,8 +36,16 @@ type Run struct {
 	// Sent has each input's values, in order.
 	Sent  map[string][]int64
 	Steps Steps
+	// Lasting has the pauses that a leader has at some time counted as such.
+	Lasting map[Pause]bool
 	// Trace gets a line for each call.
 	Trace func(...any)
+}
+
+// Pause is that of a component under the runners of one epoch.
+type Pause struct {
+	Epoch     uint64
+	Component int
 }
 
 // Tally counts what a run has shown.

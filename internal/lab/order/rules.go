@@ -306,7 +306,7 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	}
 	// In a full Body, timers may be what makes room. In front of a gate, a join that says "pass" lets other sources go as far.
 	passes := p.judged && j.graph.Components[first.component].IfStuck == shape.Pass && j.areStrangers(j.ancestry(first)[1:], ancestry[1:])
-	if (first.rings || passes) && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && !slices.Contains(first.away, s) }) {
+	if (first.rings || passes) && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && j.Lasting[Pause{first.epoch, s}] }) {
 		return true
 	}
 	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.

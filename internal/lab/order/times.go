@@ -25,8 +25,6 @@ const (
 type timeline struct {
 	deployed view.Noted
 	entered  []entry
-	// latestAhead is when the latest timer was due that has gone ahead.
-	latestAhead view.Noted
 	// last is the time of the last record, which had that term. down is between the last two terms.
 	last view.Noted
 	term uint64

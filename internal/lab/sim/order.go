@@ -31,7 +31,7 @@ const OrderStory = "order"
 
 func runOrder(config Config) Result {
 	o := &ordering{entries: map[logPosition]loggedEntry{}, delivered: map[string]map[uint64]int64{}}
-	o.Sent, o.Steps, config.MQTT = map[string][]int64{}, order.Steps{}, false
+	o.Sent, o.Steps, o.Lasting, config.MQTT = map[string][]int64{}, order.Steps{}, map[order.Pause]bool{}, false
 	result := runStory(config, func(w *world) story {
 		o.world, w.order = w, o
 		return story{name: OrderStory}
@@ -159,6 +159,15 @@ func (p *process) Witness() runner.Witness {
 		return nil
 	}
 	return p.order.Steps.Witness(p.member.Program().Graph)
+}
+
+// ToldLasting follows a leader's answer that counts these pauses as lasting.
+func (p *process) ToldLasting(epoch uint64, components []int) {
+	for _, c := range components {
+		if p.order != nil {
+			p.order.Lasting[order.Pause{Epoch: epoch, Component: c}] = true
+		}
+	}
 }
 
 // keep notes entries that a disk has just put after others.
