@@ -59,7 +59,7 @@ Each but the last took about three minutes on 32 busy cores, and each had about 
 
 A run from 200001, between the first two, had at least 25 failures. Of the three from 500001, one was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are fixed, and that entry has the later ones.
 
-These runs followed, in this order, each on 16 busy cores. [That entry](bugs/rare-swaps-in-the-one-test.md#a-hundred-thousand-more-seeds) has the cause of each failure but one.
+These runs followed, in this order, each on 10 or 16 busy cores. [That entry](bugs/rare-swaps-in-the-one-test.md#a-hundred-thousand-more-seeds) has the cause of each failure but one.
 
 | Seeds | Code | Failed |
 |---|---|---|
@@ -72,6 +72,10 @@ These runs followed, in this order, each on 16 busy cores. [That entry](bugs/rar
 | 3140001 to 3150000 | `905124ef` | 0 |
 | 3150001 to 3160000 | `0bfea8ba` | 2, of which one was the judge's mistake |
 | 3160001 to 3170000 | `415fa270` | 0 |
+| Some from 5000001 | `bb2e7d1e` | 2, [both the judge's mistakes](bugs/rare-swaps-in-the-one-test.md#two-more-mistakes-of-the-judges) |
+| 6000001 to 6010000 | `cf57dd58` | 0 |
+| 6010001 to 6015000 | That, with the first fixes for [two suspicions](bugs/rare-swaps-in-the-one-test.md#three-suspicions) | 0 |
+| 6015001 to 6020000 | That, with the final fixes and the stricter judge below | 0 |
 
 A clean run of 10,000 does not show that no rarer cause is left, as the run after the first proved. Several of those that were found showed only once in all these seeds.
 
@@ -96,12 +100,14 @@ Nine are among the simulator's mutants. These are the first seeds that caught ea
 An independent reader (a model) found five such places after the judge had learnt of timers that go ahead. A timer could go ahead of anything stuck, even what it had to wait for. A waiting value could push it ahead of any turn.
 A value that was ahead excused timers that were not due at its time, and could see up to a second less though it was on time. And a timer's first epoch was copied from the runner.
 All five are now checked, and the seeds 1 to 1,800 still pass. A runner whose timers never wait failed 4 of the seeds 1 to 500 before, and fails 23 now. The second check has a unit test, but no broken runner has tried the last three.
-Some slack remains. Any timer may pass a paused component, and one that has several sources and leads to no comparison may pass anything stuck. A later value that is not ahead still excuses the timers before it, whatever its time.
+A second reader (a model) found three more. A pushed timer could name any later turn, any timer could pass any pause, and a later timer anywhere let one take the place of its return.
+The first now needs a join that was past that turn. The leader tells the simulator which pauses it counts as lasting. And without a pause, the later timer must have reached that block or one behind it.
+Some slack remains. A timer that has several sources and leads to no comparison may pass anything stuck. A later value that is not ahead still excuses the timers before it, whatever its time.
 Timers go ahead rarely, 185 times in those 1,800 seeds.
 
 ## What it does not show
 
-- The log does not say which pauses were lasting, so any timer may pass a paused component. Nor does it say what was stopped as the broker took a value.
+- It takes the leader's word for which pauses are lasting, and holds that for a whole epoch. The log does not say what was stopped as the broker took a value.
 - It trusts `view.Clock` to correct times, and the kinds to do their work, since both sides use them.
 - Deploys change only needs. No call fails, no program has a device, a schedule or a history, and no run starts from a stored folder or an older version.
 - The case's own `away` is still checked by `TestACaseWithAnAbsenceGivesWhatABodyDoes`.

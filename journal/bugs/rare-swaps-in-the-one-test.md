@@ -78,8 +78,27 @@ We thought that two start values must not share a turn behind a join, but each k
 
 **Cost.** A gate now waits for more, as [the manual](../../docs/order.md#while-a-component-does-not-run) says. A value that is ahead takes no chain, and a moved one has up to two more bytes. None of this has been timed.
 
-**Suspected from reading, and shown by no seed or test.** As a pause ends, a step that took a value ahead may be in flight while a returning timer asks what has passed it.
-A join that a path goes round can still give a late value the turn that a join in front gives to another. And past 16 outages under wrong calendars, the clock joins the oldest, which need not keep their times in order.
+## Three suspicions
+
+These came from reading, and no seed has shown any. We then wrote a test for each, and two were real.
+
+| Suspicion | Result |
+|---|---|
+| Past 16 outages, the clock joins the oldest, which need not keep their times in order. | [Real, and worse](old-outages-move-times.md). |
+| As a pause ends, a step that took a value ahead may be in flight while a returning timer asks what has passed it. | Real. The log did not show that step, so the timer kept its place on one path and fell behind on another. |
+| A join that a path goes round can give a late value the turn that a join in front gives to another. | Not shown. A value is late there only if nothing waited for it, so its paths do not meet behind the join, or the join says `"pass"`. `TestTwoClocksThatReturnToJoinsInARowShareNoTurn` tries it, and never failed. |
+
+For the second, every timer that was due before a pause ended, and goes ahead, now takes the place of that return without asking. Such timers keep their order among themselves, so only those that had already gone come first.
+A plan still goes by the log, since it stops the steps that are in flight. `TestATimerThatReturnsFollowsOneWhoseStepIsStillOnItsWay` failed before.
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| A new plan as each pause ends | A full Body pauses often, and each plan throws work away. |
+| The timer waits until every host has answered the end of the pause | It needs a new message, and a slow host would hold up timers that have nothing to do with it. |
+| Only the paused component's timers take that place | Later timers that had waited for them would go first. |
+
+**What failed.** That place kept when a timer was due only to 16 µs, and values that are saved together lie nanoseconds apart. So the fix at first swapped two delays' values, which 5,000 seeds did not show.
+The place is now exact for timers that are up to three days late, and good to 33 µs beyond. `TestTimersThatReturnTogetherKeepTheirOrderToTheNanosecond` failed with the first form.
 
 ## Two more mistakes of the judge's
 
