@@ -101,6 +101,8 @@ type holderPace struct {
 	keptUp, slow bool
 	// far is set while it is too many bytes behind, which a flood does to it before it is late.
 	far bool
+	// resumed is set from the end of a stall until it has reached a target in time.
+	resumed bool
 }
 
 // A holder may lag by lagQueues times as long as a queue may be.
@@ -112,11 +114,16 @@ const stuckHorizons = 3
 // review takes how much of the log the holder has. It is far behind if the log will not be kept for it much longer.
 func (p *holderPace) review(match, saved uint64, far bool, now, horizon time.Duration) {
 	moved, late := match > p.match, now-p.since > horizon
+	if moved && late && p.keptUp && !p.slow && !p.resumed && now-p.movedAt > horizon {
+		// A stall says nothing of its pace. What it then takes to catch up does.
+		p.match, p.movedAt, p.target, p.since, p.resumed = match, now, saved, now, true
+		return
+	}
 	if moved {
 		p.match, p.movedAt = match, now
 	}
 	if match >= p.target {
-		p.target, p.since, p.keptUp, p.slow = saved, now, p.keptUp || !late, p.slow && late
+		p.target, p.since, p.keptUp, p.slow, p.resumed = saved, now, p.keptUp || !late, p.slow && late, p.resumed && late
 	}
 	p.slow = (p.slow || p.keptUp && late && moved) && match < saved && now-p.movedAt < stuckHorizons*horizon
 	p.far = p.keptUp && far && now-max(p.movedAt, p.since) < stuckHorizons*horizon

@@ -106,3 +106,22 @@ func TestAStandbyThatIsSlowByItselfCostsLittle(t *testing.T) {
 		t.Errorf("%d of %d entries passed", f.Saved, offered)
 	}
 }
+
+func TestAHolderThatHasStalledSetsThePaceOnlyIfItThenCatchesUpSlowly(t *testing.T) {
+	const step, horizon, load = 50 * time.Millisecond, 600 * time.Millisecond, 10
+	for speed, want := range map[uint64]bool{10 * load: false, load: true} {
+		var p holderPace
+		var match, saved uint64
+		slow := false
+		for now := step; now < 4*time.Second; now += step {
+			if saved += load; now < time.Second || now > 2*time.Second {
+				match = min(match+speed, saved)
+			}
+			p.review(match, saved, false, now, horizon)
+			slow = slow || p.slow
+		}
+		if slow != want {
+			t.Errorf("at %d entries a review, slow is %v", speed, slow)
+		}
+	}
+}
