@@ -65,6 +65,7 @@ today's are in [performance](../docs/performance.md).
 
 | Speed | Decision |
 |---|---|
+| [Slow cards](cards.md) | Credit follows the time of a commit, no one disk delays it, and a copy is written once. |
 | [Rounds](rounds.md) | One goroutine reads, runs and writes. It replaced [the earlier path](remaining-costs.md), and part of [pacing](pacing.md). |
 | [The evaluator](evaluator.md) | Chains of components on a register machine. It replaced [closures](values.md). |
 | [The log's path](log-path.md) | Compressed entries, and acknowledgements that linger. |

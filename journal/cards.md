@@ -1,6 +1,7 @@
 # Slow cards
 
-**A connection's credit follows the time of a commit. A leader applies what the followers have committed, without waiting for its own disk.**
+**A connection's credit follows the time of a commit. A leader applies what the followers have committed, without waiting for its own disk.
+A copy of the state is written once, as tables.** Sharing a sync among a quiet home's events is designed below, and not built.
 
 *Cards* here are files in memory with 30 ms added to each sync, on `home` links. *The house* has 204 components on three hosts. Its bridge, one connection, sends 55% of the messages,
 and its rate triples for a tenth of each second. Every answer was checked, and none was wrong. The machine was busy with other work, so trust ratios.
@@ -61,6 +62,10 @@ The simulator has three stories for this. `cards-stall` failed in 20 of 20 seeds
 
 The last is what the one-line prototype would have shipped: a large value that was saved on two disks, and after a restart on one.
 
+**A follower's stall was not free either.** It had seemed so at 30 events a second. At 5,000, answers took 204 to 232 ms just *after* each of four stalls.
+The first guess was the follower's loop, applying a second of entries. In fact the leader took the holder's late answer for proof that it was too slow, and had the bridge rest for three reviews.
+A holder that has stood still now gets one horizon to catch up before it sets the pace. The worst answer around a follower's stall fell to 124 ms in the next run.
+
 ## Refilling a holder
 
 A replaced holder took 40 s for 128 MiB, and the Body survived no loss meanwhile. Each chunk of at most 1 MiB was a write of its own, which went to Pebble's journal, was flushed and was compacted.
@@ -81,3 +86,25 @@ Times are from the start of the new holder's process, of which 2 s go on making 
 
 Ingesting gains nothing by itself, because the chunks are then too small for it. A table that stays open across chunks would need no memory at all. It was not built: every reader of the spare area would have had to know of keys that are not yet there.
 Large values stay inside an ingested table until a compaction reaches it. The lab cannot limit a disk's bandwidth, so on a card of 20 MB/s the bytes add about 6 s, part of which overlaps the transfer.
+
+## Sparing the card: not built
+
+At 3 events a second each card syncs about 310,000 times a day, once for each event. An event that nobody waits for could share a sync up to 5 s later, which would be 17,280 a day.
+
+| Where it waits | |
+|---|---|
+| In the listener | It would get its time and its place in the order up to 5 s late, so a history would be wrong. |
+| In the disks, after it has been sent to them | A leader's crash would lose nothing, but it needs a new flag on appends and a message that ends the delay. |
+| **In the leader, as entries that are closed and not yet proposed** | It is stamped, ordered and run at once. Nothing new is sent or stored. |
+
+The last is the one to build. Nothing leaves the Body before it is saved, so safety needs no new rule. The work is in knowing who waits:
+
+1. A broker's step may be held if its events are messages at QoS 0, and it has no orders for any listener. A runner's step may be held if it changes no timer, and emits nothing to an effect, an output or a stream that is followed.
+2. Any other record proposes all that is held, in one write. So do a read that must be current, a new follower of a stream, a resignation, 5 s, and a quarter of a connection's credit.
+   A read of a member's own copy, as by `query` or a tile, would have to ask the leader first, or be 5 s behind.
+3. Everything that times a commit must start from the proposal: the tests for a wedged or deaf leader, the holders' pace, the windows of the broker and the runners, and the hub's credit above. The last needs word from the broker, which waits for version 6.
+4. If the leader alone is lost, other hosts' listeners send their events again. Those must keep the times at which they came, as must the values in a history.
+5. If a listener's host is lost with the leader, up to 5 s of messages are gone. The report of that must begin at the last saved step, and not at the loss. The simulator's MQTT model must check that interval.
+
+Steps 2 to 5 each change a judgement of failure or of time, and a mistake in 4 or 5 is a wrong answer. That was too much to build safely beside the three changes above.
+The gain also needs a particular home. In the house here, 45% of messages are at QoS 1 and a watchdog follows every Zigbee device, so by these rules none could wait. Nor could any while a client subscribes to `#`.
