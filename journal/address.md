@@ -27,7 +27,7 @@ and the owner's kernel answers that with a valid reset. Without tickles, the tes
 
 ## What each change gained
 
-Times are the median and the worst of 20, in ms, by the method in [the manual](../docs/address.md#how-long-a-move-takes). The machine was busy. The variants were small edits, and were not committed.
+Times are the median and the worst of 20, in ms, by the method in [the manual](../docs/scaling.md#other-parts). The machine was busy. The variants were small edits, and were not committed.
 
 | Variant | Unplugged | Killed | Failed attempts in 20 kills |
 |---|---|---|---|
@@ -81,3 +81,53 @@ These were judged by reading.
 
 The simulator plays four stories with a stranger, lost ARP packets and a lamp that a former owner misleads. Leaving out the probe, the resets or the repeats each failed it. A host that ignores its ousting did not,
 because it then lacks a majority's confirmation. Real hosts in namespaces go through all five faults with Paho's client. No test has a real switch, Wi-Fi, firmware or a running systemd.
+
+## The rules in full
+
+Choose a free IPv4 address that the router does not hand out. To inherit an old broker's, first give its machine another. `bodyline set address none` gives it up. IPv6 is refused.
+
+The Body never keeps an address that another device answers for. `status` names that device's MAC address, and the Body asks again every two seconds.
+
+`bodyline status` says which host *owns* the address, where it can move, and why not elsewhere. A host can have it if:
+
+- it runs Linux, with `CAP_NET_ADMIN`, `CAP_NET_RAW` and `/dev/net/tun`;
+- it is in the home: not a remote holder, and if it needs a [relay](../docs/relay.md) for a majority, still behind the router that it had without one;
+- it has an Ethernet or Wi-Fi interface on that network, where its `--mqtt` listens;
+- the Body is its first, or [its operator](../docs/access.md) has run `bodyline offer --add address`.
+
+The leader prefers a host that does not sleep, and moves the address only when it must, since every device then connects again.
+The last resort is a host whose router differs from most others', as in another house, or that no other member answers by ARP. The address leaves such a host within seven seconds.
+
+The owner serves `--mqtt`, `--webhooks` and `--listen` there, unless they listen on loopback or another network. Give all hosts the same ports, or `status` lists a trouble.
+Each host's page has its own certificate, so a browser warns again after a move, but stays signed in. Members and invites never use the address.
+
+One host asks the owner for a sign of life eight times a second, which costs about 0.6% of a core. A new owner announces the address for five seconds, each time with a majority's consent, so a former owner that wakes announces nothing.
+It resets each MQTT device's connection, even a lamp's that only listens. Nothing acknowledged is lost, and an election alone moves nothing.
+
+An owner that stops, sleeps or loses its majority gives the address up, and a killed one loses it at once. A paused one loses it within four seconds, when its kernel's lease ends.
+
+A user's service cannot have capabilities, so `service install --address` writes one for the system. Run `bodyline service remove` first, and `sudo bodyline service remove --address` to undo it.
+The host runs as its folder's owner, and its commands inherit neither capability. Whoever can replace the binary gains them, so keep it where only root can write.
+
+In a container, use the host's network, `--cap-add NET_ADMIN` and `--device /dev/net/tun`.
+
+One live host also answers by multicast DNS for a name such as `bodyline-3fa9c0.local`, with the Body's address or else its own. That needs no privileges, and `bodyline set address local` sets only the name. A recovered Body takes both once it is [released](../docs/operations.md#backup-and-recover).
+
+Prefer the address. Much firmware resolves `.local` badly or remembers an answer for ten seconds, and a device learns of a lost host only at its next keep-alive.
+
+## The time of a move in full
+
+This is the time from the fault until a sensor's next message has passed a program and reached a lamp. Both connect again at once, so add your devices' own wait.
+
+| The owner is | Median | Worst of 20 |
+|---|---|---|
+| Unplugged | 273 ms | 460 ms |
+| Paused | 285 ms | 350 ms |
+| Cut off from the other hosts only | 252 ms | 332 ms |
+| Killed | 110 ms | 178 ms |
+| Stopped | 69 ms | 94 ms |
+
+No connection was refused. The hosts were idle, and about half of the losses were of the leader. Five homes ran at once in network namespaces, on three busy cores of an AMD EPYC:
+`go test ./e2e/address -run TestTimeOfAMove -address-losses 20 -parallel 5 -v`, as root. With `-address-crowd 1000`, all were back within 1.2 s of an unplugging or a kill (six of each).
+
+A host whose link is often late, or under three seconds old, is given up to two seconds. The first taking, and any after six seconds without an owner, spends 1.2 s on looking for a stranger.

@@ -110,7 +110,7 @@ The two main checkers catch 33 of 33 faults that are planted in a record.
 | [Backups](../docs/backups.md) | Every backup taken during the faults, plain or scheduled and encrypted, is restored, and so is one survivor. Each has the values, state, histories, traces and queues that were saved before it began, and repeats no action. |
 
 It does not judge the reasons for a refused placement, early timers, wrong clocks, long round trips, a Body at its limit, values over 300 KB, outside brokers, TLS and WebSocket for MQTT, buckets, the page, shared hosts or most access rules.
-[The lab](../docs/lab.md#the-tests-of-each-promise) names the project's own tests of each promise.
+[The lab](../CONTRIBUTING.md#the-tests-of-each-promise) names the project's own tests of each promise.
 
 | It showed | Outcome |
 |---|---|
@@ -127,7 +127,7 @@ A review of the tests (by a model) objected that nobody could check that checker
 - Commit it as it was: 3,100 lines of Go and Python, with a second way to start hosts, a second list of faults and a second judge of delivery.
 - Give `bodylab chaos` the rows of the table above that it lacked, which were histories, traces and backups. That took about 400 lines, and CI runs them.
 
-We chose the second. The outside checker keeps its worth by being independent, and testers go on writing their own. [The lab](../docs/lab.md#what-chaos-and-fleet-excuse) lists each excuse of the project's checker.
+We chose the second. The outside checker keeps its worth by being independent, and testers go on writing their own. [The lab](../CONTRIBUTING.md#what-chaos-and-fleet-excuse) lists each excuse of the project's checker.
 It needs none of the three that were questioned, except that it does not compare a restored Body's times with the old one's.
 
 The judge is tested on 18 told stories, and four broken builds are caught: a history that skips values, a wrong sum, a trace step about another value, and a backup that is served again.
@@ -165,7 +165,7 @@ A restart moved the times of 17 values. No missed message had to be excused.
 | `laptops-take-the-majority` | SIGTERM announces no sleep either. | `TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn` |
 | `highest-epoch-picks-wrong-survivor` | `recover` now refuses that survivor. | `TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore` |
 | `release-with-slow-clock` | `release` now refuses. | `TestReleaseRefusesTimersAfterASecondRecoveryOrUnderASlowCalendar` |
-| `backlog-judged-at-waking` | Its control failed. It sets the hosts' calendars to 21:59:46, and began at 22:00:10. A Body that is [under a minute ahead](../docs/time.md) does not step back. | A probe showed the same at `c718c168`. The script was right on this code when it was started at 22:27. |
+| `backlog-judged-at-waking` | Its control failed. It sets the hosts' calendars to 21:59:46, and began at 22:00:10. A Body that is [under a minute ahead](../docs/hosts.md#time) does not step back. | A probe showed the same at `c718c168`. The script was right on this code when it was started at 22:27. |
 
 `election-gives-old-present` used to run out of time, and is now right. Timing its commands had shown that [a backup at a follower waited 2 s](bugs/backup-waits-for-a-commit.md).
 

@@ -141,3 +141,42 @@ They found these:
 
 The search for program text first missed it on a readable holder too, where it is stored as JSON. The story of the conversion now requires that each kind of secret is found there.
 The checker of views was wrong twice. A new leader may pass on old entries before it has applied the views between them, and one with a stalled disk hears of a change before it applies that. Neither can put the holder two changes behind.
+
+## What a home costs, in full
+
+While two holders at home save within 25 ms, the remote holder gets entries in batches, up to 0.7 s late. It gets them at once as soon as a save takes longer.
+Every saved value is on a majority all the same. But if both hosts at home are destroyed together, a recovery from the remote holder's copy may lack the last 0.7 s, and whatever the uplink had not yet carried.
+
+Sealing adds 42 bytes to an entry. The home sends its whole state again when the holder's log has outgrown both 4 MiB and twice that state, and when a member or backup key comes or goes.
+
+If the Body names a relay, it leaves the dialling to the home for 15 s after it starts, or loses a host that had called it.
+A home makes no new plan when it loses the remote holder or gets it back, unless it has turned off the strict roll call.
+While it has a majority without the remote holder, it dials that every 1 to 3 s. It dials at once when it needs it.
+
+## The run with 750 homes in full
+
+`bodylab coop` runs one relay and one holder on one core, and homes of two real hosts each on other cores. The homes let no connection in, and are a round trip of 20 ms from the holder.
+Each has 200 components and 5 inputs a second. In a tenth of them, every value comes and goes through the relay, to which no delay is added. Every delivery is checked.
+
+    taskset -c 1-31 go run ./cmd/bodylab coop --coop-cores 0 --homes-dir /dev/shm --size 200 --duration 15s --away 10s
+
+Real homes have their own machines, but here up to 125 hosts share one thread. So the slowest value is given for three groups. The 25 *favoured* homes share threads only with each other, and the *crowd* is the rest.
+Twelve further homes, the *bystanders*, share the crowd's threads and have no co-op, so their waits come from that sharing alone.
+
+This is one run with 750 homes, a sixteenth of 12,000, on a 32-vCPU AMD EPYC VM that ran nothing else. It had no violation.
+
+| Phase | Slowest favoured value, ms | In the crowd | Among bystanders | Plans |
+|---|---|---|---|---|
+| Calm | 9 | 37 | 22 | 0 |
+| Both processes are killed, for 10 s | 9 | 59 | 22 | 0 |
+| They return, and every home has three holders after 19 s; the next 10 s | 17; 68 | **3,303; 1,108** | 1,496; 891 | 159; 16 |
+| Both fall silent, for 10 s | 6 | 97 | 62 | 0 |
+| They return, which takes 9 s | 26 | 88 | 64 | 0 |
+| Every home's server dies at once | 792 | 2,265 | | 750 |
+| Without those, each save needs the co-op | 42, with a median of 22 | 155, with a median of 30 | | 0 |
+
+A loss or return of the co-op is to pause no home for 0.5 s. The favoured homes kept to that, but **the crowd missed it in one of two returns,** and had 63 values refused. With 113 homes, such pauses came only from [the lab's shared collector and its own questions](blind-holder.md#the-pause-at-a-return), and were under 75 ms without them. A client that is outside is cut off while its only relay is away.
+The last two rows are a harsher case, in which all homes come to need the one core together.
+
+The co-op's memory peaked at 749 KiB a home. In the calm it took 35% of its core.
+Memory is that of both processes, without the kernel's buffers. A phone that is a member and is out [costs the relay more](../docs/scaling.md#other-parts).

@@ -127,3 +127,18 @@ Two others were argued and not built. Putting plans off while a value travels ca
 - A client [carries on after a broken connection](bugs/large-value-starts-again.md), but sends a value from its start to another host.
 - Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys, though those are [folded](bugs/small-keys-travel-whole.md).
 - The maker's link still carries about 1.4 times each value.
+
+## What a user sees
+
+A value, key of state, failed value, effect result or program of over 320 KiB is a *blob*: a file named by its hash, of which the log holds only the name.
+It is saved once a majority of holders has synced it. Members pull it in pieces of 64 KiB from any others that have some, at the pace of each link, and
+plans and small values overtake the pieces. No piece is lost with a leader, a plan or a restart.
+
+- A value that is passed on, even with up to 16 KiB of other fields changed, does not travel to the holders again.
+- A component that has made something large waits until a majority has it, with those after it on the same host. The rest go on.
+- A holder that has been away fetches what it lacks in the background; `status` shows how much. Its Bodies take turns for the memory. An old holder leaves only once a majority of the new ones has every blob.
+- A backup includes the blobs. A Body recovered from one holder's folder reports in `errors` any that had not reached it.
+- A host reads two of the largest values from a Body's clients at a time. Others wait, within their timeout. One that has
+  its turn and sends nothing for 10 s loses its connection, and one that is merely slow holds the others up for a minute at most.
+  A line that gets no turn in its timeout is refused, or with `sender` ends its stream as `busy`. A Body without a majority keeps no other waiting.
+- If its connection breaks, the Go client or the command carries on with a large value from where it was. A send starts again only at another host, or after 30 s away. An HTTP request always starts again.

@@ -39,3 +39,17 @@ Small boards were not measured.
 ## What is left
 
 A host's key has since [moved to its memory](bugs/stolen-broker-host-allows-guesses.md), so the figures above hold for a failover, and no longer for a lone host's restart. An imported weak hash allows quick guesses until its user first connects. A recovered Body's hosts have new keys, so each user is slow once there.
+
+## What a user sees
+
+Changes hold at once, also for queued messages, whose loss is reported. A different password closes the user's connections, keeps its sessions, and reports their wills in place of publishing them.
+A limited user who subscribes to `#` gets only its own topics. Each user has its own client ids, so none can take another's session.
+
+So that no outside site can reach the broker through a browser, a web page may connect anonymously only from a private address, or a name that has no dot or ends in `.local`, `.lan`, `.home.arpa`, `.internal` or `.localhost`.
+
+Disks and backups have an Argon2id hash, of 19 MiB and two passes. So that a thousand devices can return at once, each serving host also has a quick hash, encrypted to a key that is only in its memory. A stolen disk so allows no quick guesses.
+A starting host gets those from another. After a power cut, users take turns, at about 60 ms each on a desktop's core, however many devices share one.
+
+As with [tokens](../docs/access.md#tokens-and-invites), removing a member or revoking a token *suspends* the users that it added, and names them. Give `--keep-tokens` if the machine has only broken down.
+Suspended users cannot connect, but keep their passwords and sessions. `bodyline mqtt keep` admits all of them, or those that you name.
+An [unconfirmed member's](../docs/access.md#a-stolen-device) users are suspended until you `keep` it or them, and `mqtt users` says which member each `awaits`.

@@ -144,3 +144,17 @@ Steady traffic has since been [tuned](device-path.md). These leads remain:
 - A connection costs its listener about 280 µs and 30 to 40 KiB. That is now the larger part of a crowd's burst. It has a goroutine and a coroutine, whose stacks grow because a `packets.Packet` takes 0.8 KiB in several nested frames.
 - An acknowledgement that nothing follows for half a second takes a second commit, and so does a lone QoS 0 delivery.
 - A new leader reads all sessions at once, and their terms are JSON, which is written anew at each connect and disconnect.
+
+## The room for queues in full
+
+Each session's *own part* is 1/16 of the Body's `limit`, which makes 256 MiB by default, and at least 1 MiB. A message counts 64 bytes more than its size.
+
+Past its room, a delivery at QoS 0 is dropped and reported. One above that makes the session *overflow*: the client gets all earlier messages, and is then disconnected and told that no session is present. So a session that goes on has lost no acknowledged message for want of room.
+
+| Case | Room |
+|---|---|
+| The subscriber has taken a message in the last 30 seconds | It may borrow until the Body is 7/8 full, and overflows if other work fills 15/16. |
+| It also gets an output's values that are over a second old | Those only move within the Body, so they have room up to 9/8 of the `limit`. Past that, an output that is emptying the Body waits. |
+| The broker has 7/16 of the `limit` without loans, and over six queues pass 256 KiB | Those share 3/8 of the `limit`, with at least 1 MiB each, so very many can fill the Body. Longer ones overflow, unless they are being read. |
+| An output publishes above QoS 0 to an `mqtt_in` that feeds what fills the Body | It waits, with a report, unless that input leads back to it, so that a loop can end. At four times the `limit` it waits for every full input, until you raise the `limit` or break the loop. |
+| The Body or its disks are full | Queues may grow by two more parts in all, or 16 MiB on full disks. Then a subscriber that is 256 KiB behind, or away while the broker has 7/16 of the `limit`, has its messages refused, held in their output or, at QoS 0, dropped. The report names it. |

@@ -112,3 +112,53 @@ The story `live-edits` renames, migrates, widens and adds to a branch that check
 
 - Keyed state past 1 MiB is not handed over, and the deploy asks first. Nor is what needs more of the last input than its key.
 - A rollback goes on from present state. Bringing back old state would mean keeping a copy for each deploy, and deciding what the values since then mean.
+
+## Each kind of edit in full
+
+`--dry-run` only prints that list, and also needs a majority. A deploy asks before it discards anything; without a terminal, give `--discard a,b` or `--yes`.
+
+Most edits keep state, timers and waiting values. A running wait keeps its deadline, and a `window` that gains a `for` counts it from the deploy. A `script` that gains a `deadline` works it out for each key first.
+
+| Edit | What happens |
+|---|---|
+| A `window`'s `count` or `sliding` | What it has gathered leaves with its next value or deadline, in lists within the new `count`. |
+| A [wider type](../docs/programs.md#types), more enum members, a new optional field | Values are converted, and clients must connect again. The deploy asks if a state might outgrow the limits, and is refused while a waiting value might pass 32 MiB. |
+| Any other change to the state's type | It needs `migrate`. |
+| The name | It needs `renamed_from`. The new name must be free, so a swap takes two deploys. |
+| Both where payloads come from (`url`, `topic`, `file` and the like) and how they are read (`payload`, `path`, `emit`, `zone`) | Readings and answers under way go to `errors`. |
+| The kind or the `key`; a connection removed; a tighter `keep` | State and waiting values may be discarded. |
+| A new field in a record that the `key` uses whole | The state is discarded. If no key changes, `migrate = state` keeps it. |
+| The source of a gate's `by` or a combine's field | It starts from the new source. The old one's value stays only if that now feeds another field. |
+
+## Edits that wait for the old program
+
+For these edits a deploy gives the old program 3 seconds to finish the values that wait, and otherwise asks. No value is lost if you confirm, but to keep their meaning, deploy once they have passed.
+
+| The deploy | If you confirm |
+|---|---|
+| Joins two paths from one source | One path's values all come before the other's. |
+| Moves a component whose timer is overdue, while values wait at a join after it | Timers that were due together can swap. |
+| Gives a gate's `by` or a combine's field another source | Waiting values are judged by the new one. |
+| Edits the path to a `by` or field that is new, or whose source has a backlog | It can keep an old result until its source next changes. |
+| Gives a component one present value through a join, and another by a second connection | The first can pass waiting values. |
+| Hands over keys' present values behind more than 32,768 values or 4 MiB | A new reader gets only the waiting keys, and others when they next change. |
+| Edits an effect's expressions and a component before it | Old values meet new expressions, and can send what neither program would. |
+| Edits an effect's expressions and its address | Actions that wait or are in doubt go to `errors`. |
+
+In a program from before version 5, a key's present value can come twice instead, and a `by` or field that gets those of two deploys together can keep an old result.
+Actions that were queued before format 3 send what the old expressions gave to an edited `url` or `command`, and after a change of type, `request` in `emit` can be another value.
+
+## Present values in full
+
+A *present value* is what a component stands at. A new component or connection starts from those, so a door that is added while the alarm is armed is guarded at once.
+It takes its place in [the order](../docs/order.md) like a value saved at the deploy, except that a new `by` or field is filled first.
+
+- **A `variable`, `during`, `combine`, `changed`, `threshold`, `fold` or quiet `watchdog` has one,** and so may a [Go kind](../docs/custom-kinds.md). Since only the last input's key is saved, a fold with `when` has none, nor has an `emit` that reads other fields, or a `changed` whose `by` and `key` leave fields out. The deploy says so.
+- **It passes through** an idle `delay` or `debounce`, and components without state whose sources all give the same one, but not a `rate_limit`. A component with state or timers passes it to all its readers or none, and the deploy asks if any go without.
+- **With a `key`** there is one for each key, in order, less those that make an expression fail. They fill a `by` or field only if a filter leaves just one. The deploy asks if there is over 1 MiB.
+- **A newly connected output or effect** gets it once, unless it has had that value. `--dry-run` names each effect that may act.
+- **An edit on the way to a `by` or field** fills that again, unless a block on the way reads `now` or a variable, so that no old reading is judged by today's variables.
+- **A component that cannot run yet** gets its present values when it does, on the connections that it still has, for up to 64 deploys and 4 MiB.
+
+The last value of an input or source, up to 1 KiB, only fills a `by`, a field or a variable. An edited source gives none, as the deploy says, unless it keeps its broker and topics, or its `file` or `command`.
+An `mqtt_in` keeps the last message that counted even through a change of broker, and later deploys read it in the present format without warning. If the brokers' formats differ, wait for a message before you add a gate.

@@ -123,3 +123,8 @@ These are from before the round was rebuilt. Three hosts on loopback, on a share
 | `file` | 1,300 | 5,000 |
 | `http` | 1,200 | 10,000 |
 | `exec` | 520 | 5,000 |
+
+## When a store fails
+
+An action that is under way goes on when its host's store fails or comes back, and is listed as in doubt until it ends. It is cut short, as at a crash, unless the host reaches a leader again before a successor would act.
+It has 0.9 s for that once the action has run for half a second, and otherwise at least 0.1 s. A Body's only holder has no such limit.

@@ -394,3 +394,49 @@ The device path's first table, the first table of one Body and the co-op's secon
 - **The peak fell by a fifth,** in quiet and in disturbed turns alike, while the host's memory there fell from 323 to 222 MiB. That points to [the changes for a backlog's memory](backlog-memory.md), but it is a guess. Nobody had timed the peak after each change.
 - **The co-op's first run met its target, and the second did not.** One return paused crowded homes for 1.3 s, and bystanders for 0.8. One run had not been enough to call it met.
 - Seeds 12,000,001 to 12,100,000 of the simulator had no loss or fork, and 30 late recoveries.
+
+## Other shapes, bulk work and interfaces
+
+`scripts/figures . shape-deep`, and so on. Medians of three runs, on 3 cores each:
+
+| Shape | Inputs a second | CPU an input, µs | p99, ms | Bytes to disk an input |
+|---|---|---|---|---|
+| `reference` | 5,000 | 137 | 9.9 | 1,240 |
+| `deep` | 5,000 | 144 | 6.3 | 710 |
+| `wide` | 5,000 | 118 | 11 | 1,079 |
+| `fan-in` | 5,000 | 141 | 7.6 | 1,179 |
+| `fan-out` | 100 | 2,924 | 5.5 | 16,650 |
+| `merges` | 5,000 | 170 | 8.8 | 1,300 |
+| `mixed` | 5,000 | 183 | 16 | 2,090 |
+| `custom` | 5,000 | 169 | 14 | 1,772 |
+| `large-values` | 500 | 1,642 | 59 | 15,854 |
+| `large-state` | 2,000 | 467 | 12 | 32,861 |
+
+`scripts/figures . scale-state`, and so on, runs `bodylab scale` at a quarter of its size, on 6 cores. Meanwhile 200 small values a second take a path of their
+own. Cells are the range of three runs.
+
+| Phase | Seconds | Largest host, MiB | Slowest small value, ms |
+|---|---|---|---|
+| `state`: store 256 MiB | 6.3–12.5 | 155–160 | 48–91 |
+| `state`: update 20,000 keys | 1.7–2.6 | 214–225 | 70–82 |
+| `state`: a holder joins | 3.7–6.7 | 136–150 | 20–30 |
+| `state`: backup | 1.4–2.6 | 133–140 | 15–19 |
+| `backlog`: queue 256 MiB | 5.1–10.4 | 134–148 | 41–64 |
+| `backlog`: drain it | 3.5–5.9 | [See Performance](../docs/performance.md#under-other-conditions) | 56–84 |
+| `values`: 32 MiB in values of 1 KiB | 0.9–2.3 | 93–99 | 25–50 |
+| `values`: in values of 64 KiB | 0.9–2.4 | 100–104 | 26–56 |
+| `values`: in values of 16 MiB | 0.7–1.1 | 202–229 | 106–142 |
+| `values`: the leader is killed among those | 2.3–3.6 | 220–286 | 108–161 |
+
+`bodylab wide --factor 0.2`, on 10 cores. These are medians of three runs of an earlier release, and have not been measured again. `send`, `recv` and MQTT were not timed.
+
+| Job | ms |
+|---|---|
+| HTTP send and watch, 3 of 4 MiB | 319 |
+| Go client, there and back, 60,000 small | 186 |
+| Go client, 400 of 16 KiB | 210 |
+| Go client, 3 of 4 MiB | 246 |
+| `deploy`, 403 components | 278 |
+| A host joins 12.5 MiB | 152 |
+| All killed, until a value is read | 139 |
+| The same with 12.5 MiB waiting | 333 |

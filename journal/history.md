@@ -95,7 +95,7 @@ The cost is that the Body may pass a share by up to 1 MiB, for values on their w
 
 ## Figures, and what is missed
 
-[The manual](../docs/history.md#what-it-costs) has the current figures. Unless they say otherwise, those below are earlier, from a machine with a load of over 100.
+[The manual](../docs/scaling.md#other-parts) has the current figures. Unless they say otherwise, those below are earlier, from a machine with a load of over 100.
 
 - The block itself takes 2.7 µs for a reading, sealing included. Three hosts took 110,000 to 160,000 readings a second through the log.
 - Readings with all 17 digits took 73 MiB after 301 days, when the machine's disk filled for other reasons and ended that run.
@@ -126,3 +126,9 @@ The last misses the aim of 100 ms. A step that is not a whole number of hours re
 
 At 1,000 live values a second, their p99 was 2.5 and 2.6 ms when they were not kept, and 2.9 and 3.0 ms when they were. Nearly two charts a second, asked for by another process, do move it: to 3.1 and 3.7 ms for one sensor, and to **4.7 and 5.2 ms** for all sensors.
 Keeping the values added about 11% to the hosts' CPU. A reading adds about 160 bytes of state changes to the log (`BenchmarkReading` in `internal/lang/kinds/history`).
+
+## The cost in brief
+
+A year of a hundred thermometers, each read once a minute, takes 39 MiB. On three hosts of a quiet VM, a chart takes 7 to 43 ms for one sensor, and mostly under 100 ms for all. A month of all by 90 minutes takes about 200 ms.
+At 1,000 values a second, keeping them adds 11% to the hosts' CPU and 0.4 ms to the p99, and two large charts a second add 2 ms more.
+`go run ./history -rounds 3` in `bench/` measures this, and [the journal](history.md#the-figures-in-full) has the runs.

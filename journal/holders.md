@@ -90,3 +90,14 @@ Without it, `dark-in-swap` fails 25 of 1,500 seeds; with the search, or with the
 Each member's greeting says what is wrong with its disk, so every `status` shows it. A disk that is nearly full still votes, but is not
 counted for losses survived, gives up the lead, and is relieved if anyone can. With a 120 MiB tmpfs under one of three holders and another
 killed, sends were refused because "c has a disk that is full", and deleting the filler brought the majority back without a restart.
+
+## The rules in full
+
+Members with `storage` are holders, or *standbys*, which keep a copy without voting. Others *stand in* only to make up three, unless `--hold=false` spares their flash.
+Members that stay on are chosen before [sleepers](../docs/hosts.md#staying-up-at-night), whatever they offer, and sleepers do not count toward five. A member without room for the Body is not chosen, and one with little is chosen last.
+
+A holder that is silent or behind for 10 s is replaced by a standby. Without one, after 5 minutes of silence another member stands in, or five holders become three.
+A holder counts toward the losses survived only when it has caught up, and the rest would still reach each other. Senders are slowed to let it catch up, and by up to half for a new or returning standby that is still behind after 10 s.
+
+The leader is preferably a holder with `storage`, an address and a quick disk, and yields to one that reaches members that it cannot. Components go last to sleepers, members that keep dropping out, and those that only dial out and lack `storage`.
+If other programs starve a host for 10 to 20 s, a busy Body moves its lead and work away for good.

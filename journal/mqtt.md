@@ -110,3 +110,17 @@ Only Mosquitto shows what it drops, and the input recognises Mosquitto by readin
 The output's host stays connected in order to notice a restart.
 A publish waits for the broker's answer for 10 s and one more for each 4 KiB. On Linux it gives up once the path has been cut for 10 s, unless the cut is beyond a proxy.
 When a publish of 128 KiB or more is late, a second client sends the broker twice as many bytes of requests that do nothing. If those arrive and the publish still does not, it gives up too.
+
+## Publishing in full
+
+A publish is done once the broker has it, since MQTT does not tell whether a device got it. An unretained message without a subscriber is listed as a *possible* loss.
+
+A broker that restarts loses its subscribers for a while. So for a minute after its return, such a message is tried again while later values wait, and then goes to `errors`. A topic that had no subscriber before does not wait.
+Even with a subscriber it is a possible loss in that minute, since that may be a logger.
+
+An output that connects only after the restart, as in a power cut, waits only if its `topic` is constant, so give such an output to each device that must not miss a command.
+It waits while Mosquitto's uptime is under a minute, or for its own first minute on a host if that is hidden, within its `expiry`. The message is then done, with a possible loss, and `health` does not fail.
+
+At `qos = 0` a broker answers nothing, not even a denial, so each such output is a possible loss. Its messages are in doubt unless the broker answers a ping after them.
+
+A publish times out after 10 s and one more for each 4 KiB. It gives up sooner if Linux sees the path cut for 10 s, or if it has 128 KiB or more and a second connection shows that only the publish is stuck.

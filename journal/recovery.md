@@ -226,3 +226,23 @@ A third run, on disk and at a load average of 30 to 130, sampled every process 4
 The twenty turns of 20 ms or more took 496 ms together, and had the processor for 118. Of that, two fifths applied entries, and a quarter read cold keys from the store.
 In the 200 ms after a host left, all processes used no more processor time than in the calm, and after a return a quarter more. So on that machine the turns are long because they are off the processor, and the target can be judged only on a quiet one.
 Each departure also costs a second plan, when the host has gone. Nothing was changed.
+
+## The known misses in full
+
+**Known misses** are [open bugs](../docs/known-issues.md), which cost time but no value. `bodylab sim --story NAME` shows each:
+
+| When | Story | Runs that fail |
+|---|---|---|
+| Large values, or small windows, at round trips of 300 ms | `far-large-values` | 1%, and one of 300 was behind for 69 s |
+| The same at up to 500 ms | `far-plans` | 2%, and about 10% under the faults of `far-hosts` or `far-restart` |
+| A distant leader's links flap | `far-flapping` | 1 to 2%, and 17% with large values |
+| New values wait behind a backlog, on hosts that are short of time | `strained-hosts` | 0.7%, by up to 22 s |
+| A near leader's links flap | `near-flapping` | 0.05% |
+| Several faults at once at round trips near 500 ms | `harsh-far` | 0.05% |
+| Values of 4 KiB are three times what links of 2 Mbit/s carry | `narrow-large-state` | 10%, by up to a minute |
+
+Of 100,000 new seeds of the simulator, 30 had a late recovery, of up to 10 s. None lost a value or forked.
+
+On hosts with no processor time to spare, new values have taken 8.1 s under overload, 7.6 s when a loss followed another holder's return, and over 30 s with 300 Bodies on two cores.
+Among [12,000 Bodies on 800 cores](../docs/fleet.md#at-full-rate), about one recovery in 14 was late.
+A single HTTP send past a cut link takes about 7 s at round trips of 500 ms.

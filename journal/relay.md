@@ -93,3 +93,35 @@ One sixteenth of 12,000 homes, on one core. Stand-ins for the hosts keep four li
 | The relay restarts, until every line and call is back | 5.4 s, and 3.5 s of CPU |
 
 Six times as many homes, with three lines each, were all back on that core in 9.4 s (`-bench Return -homes 4500`).
+
+## What an owner sees
+
+The relay is no member, and cannot decrypt what it passes. It sees who calls which host, when, and how many bytes pass. Hosts that can dial each other never use it. The MQTT broker and `--webhooks` are not relayed.
+
+`set relay RELAY[,RELAY]` names one relay or two, each as `HOST:PORT/KEY`, and `set relay none` names none. Connections through a former relay end after 5 s. `set relay` alone shows the home's name at each, this host's addresses, and why it is not connected, which is also the trouble `relay`.
+
+- A member needs nothing, once it has been in touch since the setting. A new device needs an invite made since then.
+- A client gives `--addr LABEL@HOST:PORT` (in Go, `Options.Addr`), or the list of them that `token issue` prints. A *label* names one member of one Body, at every relay.
+- A browser uses the last links from `bodyline page`.
+- `curl` and webhooks use `https://LABEL.HOST:PORT/`, or the `--connect-to` that `token issue` prints.
+
+Direct addresses are preferred, and take over within about 5 s of answering, or a minute if the link keeps dropping. A member that needs a relay to reach a majority gives up the lead, and runs only what no member at home can.
+A silent relay or relayed host is noticed after about 2 s, or 4 s if that keeps happening, and the connection moves to the other relay. An input whose only host is outside refuses values meanwhile.
+
+## What an operator sees
+
+The relay needs one TCP port, by default `--listen :7448`, though 443 gets through more guest networks. `--advertise NAME[:PORT]` is what homes dial, if that differs. Keep `DIR/relay`, which has the list of homes and the key that they know it by.
+
+- `relay admit HOME [NOTE]` and `revoke HOME` take effect within 4 s. `list` shows each home's present and admitted names, and `revoke` takes either. Admitting an old name lets its pass back in.
+- `--open` also serves homes that nobody admitted, with up to half of the connections, and 256 hosts for each source address.
+- `relay service install -- FLAGS`, `print` and `remove` manage [a service](../docs/install.md#as-a-service). `--json` prints `relay`, `listen` and `pid` once it answers.
+- `--metrics HOST:PORT` serves `/metrics` by plain HTTP. After `bodyline_relay_`, they are `homes`, `lines`, `calls`, `room`, `answered_total`, `bytes_total`, `slowed_total` and `refused_total`. Alert on a low `room`.
+
+Each host keeps one connection open, its *line*, and a *call* is a connection to a host. A home has 64 lines, 128 calls (`--calls`) and 4 MiB a second in both directions together (`--rate`, at least 256 KiB), where a write counts as at least 512 bytes.
+Callers that have shown no credential get another 64 calls of a minute each, and an eighth of that rate after 32 KiB. When those are taken, the source address with most gives one up.
+
+A new connection has 10 s and 16 KiB to say whom it wants, and at most 4,096 are at that stage. A backed-up call takes 64 KiB, and about 600 KiB in the kernel.
+A line takes one open file and a call two, within three quarters of the process's limit, so raise that to 200,000 for 12,000 homes.
+
+Without network delay, on a busy VM, a relay adds up to 0.6 ms to a save. A new connection takes two more round trips than a direct one.
+With every phone out and sending, 750 homes take 0.55 of a core and 160 KiB each, and are back 5.4 s after the relay restarts. [The journal](relay.md#the-figures-in-full) has the commands and all results.

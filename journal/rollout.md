@@ -82,3 +82,25 @@ A holder first announces its restart in the Body's log, so two commands at once 
 a sleeper, and a cut as the version rises. [Performance](../docs/performance.md#upgrades) has the pause that values see.
 
 Other tests run the command on real hosts under traffic: through a relay, with a kill, a sleeper, and binaries that crash, hang or are wrongly signed. The order of the waves is checked over 1,000 simulated Bodies.
+
+## The rules of a trial in full
+
+Give one binary for each platform, with its `.sig` beside it. A [co-op](../docs/many-bodies.md) runs `bodyline coop upgrade BINARY... --all` instead. Both work through relays; on a member that only dials out and has none, run the command there.
+A host needs [as much room as for a backup](../docs/backups.md#places). One inside a Go program takes no binaries, and a remote holder is upgraded by its own operator.
+
+Hosts *try* the binary in waves, starting with `--first` (1) of each platform and growing fourfold, with one host of a Body restarting at a time. Once all in reach have run it well, they *keep* it. Until then no [version](../docs/upgrading.md#versions) rises, and all go back if more than `--tolerate` (0) hosts fail in one of these ways:
+
+- It exits, or has not rejoined its Bodies within `--patience` (2 minutes) or three starts. That host goes back by itself.
+- A Body has a new kind of [trouble](../docs/operations.md#is-anything-wrong) there for `--soak` (30 s, at least 15 s), though no member has left. The command takes that host back.
+- A host other than a sleeper is silent for twice `--patience`. It stays on trial until it is reached.
+
+Any restart can lose a reading or leave a doubt. So `failed`, `lost`, `dropped`, `doubt` and `overtaken` count only when a component has two or more, at over four times its earlier pace, except that one `failed` counts where no device is involved.
+`behind` does not count, nor does `waiting` while a member is away. The broker's reports count only after 72 s, and so need `--soak 2m`.
+
+The command exits 1 unless every host is upgraded. No host fetches a binary by itself, so give `--wait 24h` for sleepers, or run it again. If one of those fails after others have kept the binary, it says how many cannot go back.
+
+It is safe to interrupt, since hosts stay on trial through restarts. Resume from the same folder, or silent hosts other than sleepers count as failed. `--back` takes back each host on trial.
+So that the same command learns of a trial from any folder, no host tries or keeps a binary until a majority of the holders is in reach, counted over all selected Bodies. `--minority` goes on without that.
+A host remembers that a release failed there, even by silence, until you give `--retry`.
+
+The command is tested on real hosts under faults, [up to 60 of them](rollout.md#measured), but not under a real systemd, on macOS, or through a real power cut. [Performance](../docs/performance.md#upgrades) has the pause that values see.

@@ -69,3 +69,16 @@ To store which tenures had a command would spare that question, but needs versio
 | Only the host sends SIGTERM | Chosen. It stops reading first. |
 
 The cost is that a command whose host is paused past its lease is killed without notice, as it is when its host crashes.
+
+## Sensors in full
+
+A failed reading goes to `errors`, and after five or six in a row the host withdraws. A line without its newline fails, so set `every` for a command that prints none.
+A symbolic link may not lead out of the offered folders, except from a list of devices such as `/sys/bus/w1/devices` or `/dev/serial/by-id`.
+
+To stop, a command gets SIGTERM and 5 s, or 2 s on a host that is cut off, and what it then prints is ignored. If its host crashes or stays paused, it is killed, and starts elsewhere about 6 s later.
+
+A serial port may be opened in mid-line, so its first line is dropped if it begins within a second, and otherwise goes to `errors`. That costs a button its first press after each restart, move or edit, unless the device begins each line with a newline.
+The first line of a reopened pipe also goes to `errors`, if a writer is already there and lines have ever come in parts.
+
+Sensors on one host may share a port or pipe, and each gets every line, including those waiting in a pipe if it starts within 5 s of the first. Two hosts on one machine send lines that they may have torn to `errors`.
+A pipe stays open while its sensor is stopped, which `losses` lists as a possible loss.

@@ -20,3 +20,13 @@ A test follows a year at 33 latitudes: night and day add up to the year, and cha
 
 An end before 03:00 is always the next day's. Asking only whether sunrise ever precedes it would leave `"sunrise"` to `"01:00"` empty nearly all year
 in Tromsø, for the sake of a few days around the midnight sun.
+
+## The rules for days and nights in full
+
+A moment at 02:30 runs at 03:30 when the clocks skip it, and only the first time when they repeat it. If the Body's time is set back, no moment runs twice, and `errors` says so.
+
+A `during` ends on the next day if its `end` comes before its `start`, on the clock or in the order dawn, sunrise, sunset, dusk, or if it runs from an evening to a morning. So does one that starts by the sun and ends before 03:00, or before 06:00 if it never starts that early.
+Otherwise it can be empty, as `"sunset"` to `"21:00"` is in summer.
+
+While the sun does not rise or set, a `schedule` by it does not fire. `"sunset"` to `"sunrise"` lasts the whole polar night, and the reverse the whole polar day.
+Against a clock time, a polar night runs from one solar noon to the next, and a polar day between solar midnights.

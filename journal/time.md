@@ -128,3 +128,30 @@ If every member in reach has restarted, and no other answers within a second of 
 A Linux host that runs `systemd-timesyncd`, has `fake-hwclock`, or is a board checks whether a time service has set its calendar yet. Under a system call filter, it first has a child process try `adjtimex`.
 If that child is killed, as on Android, a board counts as still waiting, so that its timers are late rather than early.
 A restart of all hosts counts as 0.6 s shorter than the calendars say, since they may have gained that much on the Body's time unnoticed.
+
+## The rules in full
+
+Timers are saved with a component's state, so they survive moves and fire once. Time during which the Body was down counts toward a wait.
+
+The Body keeps its own time, and follows its hosts' *calendars*, the clocks that tell the date, only when most agree that it is over 2 s off, or a lone one has said so for 10 minutes.
+If it is ahead by under a minute, it runs 5% slow, and otherwise it jumps. Waits and ages keep their length through a jump, `schedule` and `during` keep their dates, and times in values are never rewritten. A timer that outlives 255 jumps can be late by the earlier ones.
+
+When every member in reach has restarted, the Body takes the time that most calendars agree on, or else the earliest that is not before its last record.
+
+- If the calendars are unset or earlier, it goes on from that record, and believes an earlier date only after 10 minutes.
+- When they are put right, it follows, and corrects only the length of the outage for earlier waits. A lone calendar in reach is followed at once if it is put forward within 10 minutes of the start.
+- A second power cut may come before the date is settled: while the calendars are unset or behind, within 10 minutes and before a time service has confirmed them, or while most still await one after an outage of under 10 minutes. Once they are set, both outages count toward waits from before the first, and neither toward those that began between.
+
+Hosts on Linux ask whether a time service has set the date if they run `systemd-timesyncd` or `fake-hwclock`, or are boards. A board that may not ask, as on Android, counts as unset, so that timers are late rather than early.
+For the same reason, a restart of all hosts counts as 0.6 s shorter than the calendars say, and a wait or value is up to that much late for each that it spans.
+
+An action's `expiry` errs the other way. It counts all that an outage may have lasted, so older values are expired until the calendars show how long that was. The exception is [an action whose wait ends, and which is carried out, before a board's date is set](../docs/promises.md#what-a-body-cannot-know).
+
+A timer fires half a millisecond late (50 ms before version 6), and up to two round trips more on a host that does not lead, since it waits for [values that were saved before it was due](../docs/order.md). Those that [see the present](../docs/order.md#which-time-a-component-sees) are spared that and one round trip. A timer is early only in these cases:
+
+| Case | By at most |
+|---|---|
+| Monotonic clocks drift, or a virtual machine is frozen | Their drift in the 10 minutes between checks, and a round trip |
+| Its wait began before the Body's version rose to 6 | 50 ms |
+| It spans a power cut, and the calendars are ahead when it falls due | That much |
+| The only time in reach is from an earlier leader | A message's delay for each leader since, less 0.4 s |

@@ -91,3 +91,20 @@ Single pairs differed by up to 8% in CPU.
 | `bench/devices` at 1,000 and 5,000 messages a second | No measurable cost | No measurable cost |
 
 A flood is traced until it proves to be more than a burst. For the 200 components of `bodylab bench`, that writes about 0.8 MB once, over three holders.
+
+## What is kept, in full
+
+Indented lines say how a `by`, a variable or a combine's other source came by its value. Times are [those that each component saw](../docs/order.md#which-time-a-component-sees).
+A trace names the token or member that set a variable, and the sign-in that sent any value from a page.
+[The page](../docs/page.md) has the same under "Why?", in the words of its tiles. A token that is confined to named inputs and outputs gets no traces.
+
+A trace follows the value that a `delay`, `debounce` or `rate_limit` emits. From any other timer it goes to the value that began the wait, or the change of a variable that ended it, and from a `fold`, `changed` or counted `window` to the last value taken.
+It starts at an effect's answer or an MQTT message, even the program's own. It ends when an effect takes the value, and `losses` and `errors` tell the rest. It never has an effect's address or headers, or a source's raw message.
+
+Traces are always on, and outlast lost hosts and deploys, until their component is removed or loses its state. Where a part is missing, the trace says so.
+
+- An effect, output or variable keeps the last 256 values that differed from the one before, and the last 8 that did not. A component where values stop keeps 32 of either sort.
+- A trace has about 4 KiB, and a longer one loses its middle. A step has up to four indented traces, and the first 256 bytes of a value, or none of one over 4 KiB.
+- Traces under way are kept for 128 values in each backlog, and up to 4,096 waits in each component, where one key can displace another.
+- A connection is traced up to 20 values a second, in bursts of 100. That falls to 2 a second while the Body gives its host over 500 a second or 128 at once, and to one in ten seconds while the host traces 500 steps a second, both in bursts of 4. Faster values pass untraced until they have slowed for two seconds. Under the first of those loads, nothing is traced for half a second after a deploy or move.
+- All traces together take at most 64 MiB, outside the Body's limit, and about a quarter of its remaining room, in equal shares for each component. Nothing is traced with under 16 MiB of room. A host that is filled from a [remote holder](../docs/hosts.md#a-remote-holder) that is not yet blind starts without traces.

@@ -34,3 +34,7 @@ One host, a keyed counter in Python, through `bodyline send` and `recv`. One run
 | 50 through an `exec` of the same Python | 15 s |
 
 Each value takes one round trip through the pipe. Sending several at once would be quicker, but a value's request holds the state that the one before it made.
+
+## On three hosts
+
+A counter in Python took 10,000 values a second, with three hosts on three cores.

@@ -2,7 +2,7 @@
 //
 // A Body has one version, which a record raises once its members can all read the next. A version gates
 // what is written, and never how a record is judged: new behaviour takes a new record or field, and an
-// existing record keeps its meaning. docs/architecture.md says how to add one.
+// existing record keeps its meaning. CONTRIBUTING.md says how to add one.
 package version
 
 import "fmt"
