@@ -23,7 +23,7 @@ The seeds 800001 to 810000 at `183578d3` had 7 failures. An independent reviewer
 | Seeds | Cause |
 |---|---|
 | 805205 | [A timer between two outages](timer-between-two-outages.md), which is partly fixed. |
-| 911968 | A timer did not wait for a paused `interval`. [That is open](path-falls-behind-a-timer.md#still-open). |
+| 911968 | A timer did not wait for a paused `interval`. [That is open](path-falls-behind-a-timer.md#clocks-and-devices). |
 | 805133 | The judge missed that a timer shared the place of a value that was ahead. |
 | 806324 | The judge held a timer that a value had only pushed ahead to the order of those that went ahead by themselves. |
 | 804434 | The judge compared two times in the broker by a clock that lacked a later step back. |
