@@ -112,21 +112,23 @@ func (q *queue) oldest() time.Time {
 // newest spills the older items until the rest are within a weight, or one is left, and lists those.
 func (q *queue) newest(most int64) component.Value {
 	if q.bytes*weightPerByte <= most {
-		if all := q.list(); int64(all.Size())*weightPerByte <= most {
+		if all, whole := q.list(); whole && int64(all.Size())*weightPerByte <= most {
 			return all
 		}
 	}
 	return q.weighNewest(most)
 }
 
-// list leaves out the items that are missing.
-func (q *queue) list() component.Value {
-	items := make([]component.Value, 0, q.length())
-	for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
-		_, values := q.run(n)
-		items = append(items, values...)
-	}
-	return component.List(items...)
+// list reports whether no item is missing. Otherwise its result is worthless.
+func (q *queue) list() (all component.Value, whole bool) {
+	all = q.memory.Arena.List(int(q.length()), func(items []component.Value) {
+		for n := q.first; n < q.next; n = q.lastWith(n) + 1 {
+			_, values := q.run(n)
+			items = items[copy(items, values):]
+		}
+		whole = len(items) == 0
+	})
+	return all, whole
 }
 
 // weighNewest is newest for items that may be too heavy. It weighs them afresh, since a deploy may have widened them.

@@ -36,3 +36,28 @@ func TestAFullArenaTurnsToTheHeap(t *testing.T) {
 	}
 	arena.Reset()
 }
+
+func TestLongListsLieInSlabsUntilThoseAreFull(t *testing.T) {
+	var arena Arena
+	for range 2 {
+		var kept []Value
+		for n := range int64(4 * maxSlabs) {
+			list := arena.List(slabFields/3, func(items []Value) {
+				if !items[0].IsNull() || !items[len(items)-1].IsNull() {
+					t.Fatalf("list %d starts with old items", n)
+				}
+				items[0], items[len(items)-1] = Int(n), Int(n)
+			})
+			if lent := list.head&borrowed != 0; lent != (n < 3*maxSlabs) {
+				t.Fatalf("list %d is borrowed: %t", n, lent)
+			}
+			kept = append(kept, list.Keep())
+		}
+		arena.Reset()
+		for n, list := range kept {
+			if want := Int(int64(n)); !list.Index(0).Equal(want) || !list.Index(list.Len()-1).Equal(want) {
+				t.Fatalf("list %d did not outlast the arena", n)
+			}
+		}
+	}
+}

@@ -118,7 +118,7 @@ func (t *Type) DecodeState(data []byte) (Value, error) {
 	return t.DecodeWithin(nil, data, MaxItems+Wrapping)
 }
 
-// DecodeIn is Decode with its records and short lists in an arena.
+// DecodeIn is Decode with its records and lists in an arena.
 func (t *Type) DecodeIn(arena *Arena, data []byte) (Value, error) {
 	return t.DecodeWithin(arena, data, MaxItems)
 }
