@@ -253,5 +253,8 @@ func (r *Replica) trimLog() {
 	if r.held || r.disputed { // nothing but the log may catch a holder up now
 		keep = min(keep, r.log.within(3*LagBytes))
 	}
+	if r.aheadTo > r.log.base && r.node != nil { // Raft reads each entry once more, as if to apply it.
+		keep = min(keep, r.node.BasicStatus().Applied)
+	}
 	r.log.trim(min(r.checkpoint.Index, keep, r.copiesFrom()))
 }
