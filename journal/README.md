@@ -100,10 +100,12 @@ today's are in [performance](../docs/performance.md).
 | [A program's cost](program-cost.md) | It is counted before it is paid. |
 | [Order](order.md) | Every value carries its origin. |
 | [Births](births.md) | A value has one birth, and a centre that takes turns was not built. |
+| [Timers on time](timers-on-time.md) | The time moves on within a log entry. |
 | [Late timers](late-timers.md) | What a case's `away` plays, and what comparing it with the runner found. |
 | [One test of order](one-test.md) | How a simulated Body is held to a case, and what that found. |
 | [A join's choice](join-choice.md) | A join that could swap paths waits, or its author chooses. |
 | [Edits](edits.md) | A deploy starts from present values. |
+| [A deploy's pause](deploy-pause.md) | Members build a program before it is deployed. |
 | [Text and numbers](text-and-numbers.md) | Text is never normalised. |
 | [The sun](sun.md) | A period's order is decided once. |
 | [Effects](effects.md) | Claim, act and confirm. |
@@ -114,6 +116,7 @@ today's are in [performance](../docs/performance.md).
 | [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
 | [The cost of a device's message](device-path.md) | Sockets are on the loop, and acknowledgements ride. |
 | [Two cores](two-cores.md) | Short callbacks stay on the reader's thread, and a runner's host gets entries first. |
+| [A house's slowest shapes](house-shapes.md) | One parse and one chunk for many inputs, and windows without garbage. |
 | [A commit's fixed cost, and the bursts](commit-cost.md) | Small steps gather behind a write, and a crowd comes in a few at a time. |
 | [Foretelling a commit](foretelling.md) | A follower obeys the broker once it and the leader have synced. |
 | [One commit for a crowd's waves](wave-gathering.md) | A small step awaits the waves that other hosts sent with it. |

@@ -59,7 +59,7 @@ Whole hosts were not measured again.
 
 - A wave's emission has 12 more bytes in the log, and a value on the way to a meeting up to about 30.
 - Components before a meeting are in no chain, which is most of the cost for `mixed`, by reading. Two tests of chains now use `merges` for that reason.
-- A timer is 50 ms late, and off the leader up to two round trips more. A value at a meeting that is fed from another host is a round trip later.
+- A timer was 50 ms late [until version 6](timers-on-time.md), and off the leader up to two round trips more. A value at a meeting that is fed from another host is a round trip later.
 - A slow or large value on one path holds up the others at their meeting, and a backlog those that have waited behind it.
 
 ## What is left
