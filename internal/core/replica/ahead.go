@@ -22,8 +22,12 @@ func (r *Replica) applyAhead() {
 
 // nextAhead returns the ledger's next entry, if that may be applied before this disk has it.
 func (r *Replica) nextAhead() *pb.Entry {
-	// Senders no longer wait for this disk, so only the last test bounds what waits for it in memory.
+	// Senders no longer wait for this disk, so only the last of these tests bounds what waits for it in memory.
 	if r.leading == 0 || r.meta.commit <= max(r.ledger.Index, r.log.last()) || r.unsyncedBytes > inflightBytes {
+		return nil
+	}
+	// Raft drops a change of holders until it has itself handed over the one before, and all entries of earlier terms.
+	if r.ledger.Term != r.leading && r.node.BasicStatus().Applied < r.ledger.Index {
 		return nil
 	}
 	next := r.ledger.Index + 1
@@ -31,7 +35,6 @@ func (r *Replica) nextAhead() *pb.Entry {
 		if len(w.entries) == 0 || w.entries[0].GetIndex() > next {
 			continue
 		}
-		// Raft drops a change of holders until it has itself handed over the one before, and all of earlier terms.
 		if at := next - w.entries[0].GetIndex(); at < uint64(len(w.entries)) && w.entries[at].GetTerm() == r.leading && w.entries[at].GetType() == pb.EntryNormal {
 			return w.entries[at]
 		}
