@@ -116,7 +116,7 @@ func TestWrongUsage(t *testing.T) {
 		"bench --rate NaN":              "--rate cannot be NaN",
 		"bench --duration -1s":          "--duration cannot be -1s",
 		"bench --shape round":           "--shape must be one of",
-		"bench --conditions space":      "use loopback, home or bad-wifi",
+		"bench --conditions space":      "use loopback, home, cards or bad-wifi",
 		"bench --kinds kill,melt":       `not "melt"`,
 		"bench --binary /no/such/file":  "--binary",
 		"bench --losses 0 --plot p.svg": "needs --losses",
