@@ -72,10 +72,15 @@ func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c 
 	inQuestion := func(c int) bool {
 		return paused[c] && !grounded[c] && stops.IsPlaced(c) && !slices.Contains(stopped, c)
 	}
+	// A state's timers may empty it. A lasting pause holds up only those that would pass something at a comparison.
+	if waits.Timers = nil; slices.ContainsFunc(piles, func(p pile) bool { return p.edge == graph.None }) {
+		stops.Lasting = stops.Paused
+		waits.Timers = stops.Find(r.speculative).Timers
+	}
 	stuck := r.spread(piles, grounded, func(p pile) bool { return !p.awaits(waits, inQuestion) })
 	var earliest stall.Wait
 	for _, p := range stuck {
-		if wait := waits.Values[p.edge]; wait.Begun && (!earliest.Begun || wait.After.Compare(&earliest.After) < 0) {
+		if wait := p.wait(waits); wait.Begun && (!earliest.Begun || wait.After.Compare(&earliest.After) < 0) {
 			earliest = wait
 		}
 	}
@@ -101,9 +106,19 @@ func union(paused map[int]bool, stopped []int) []int {
 	return slices.Compact(all)
 }
 
+// wait is that of a backlog's first value, or of a state's timers. That counts from the first of them, since the runner may hold even an earlier one back.
+func (p pile) wait(waits stall.Waits) stall.Wait {
+	if p.edge == graph.None {
+		wait, found := waits.Timers[p.taker]
+		wait.Begun = found
+		return wait
+	}
+	return waits.Values[p.edge]
+}
+
 // awaits reports whether the pile's taker is such a component, or waits for earlier values from one.
 func (p pile) awaits(waits stall.Waits, such func(c int) bool) bool {
-	wait := waits.Values[p.edge]
+	wait := p.wait(waits)
 	return p.taker != graph.None && such(p.taker) || wait.Begun && such(wait.For)
 }
 
