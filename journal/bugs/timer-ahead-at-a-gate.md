@@ -31,7 +31,11 @@ The same goes for such timers in a full Body. What a reader sees is the order in
 At first timers ignored the rivals that a lasting pause holds up, since they may be what makes room. We took that for unavoidable, and an independent tester (a model) showed that it is not: the timer can wait, and the Body stay full.
 It now does. `TestATimerInALastingPausePassesNothingThatAGateMustTakeFirst` failed before. A timer still goes ahead of what is stuck on its own way, as the manual's table says.
 
-**Still open.** If only that timer can make room, the Body stays full until its `limit` is raised. `TestATimerMakesRoomThoughAValueWaitsAtAGateBehindIt` is marked to fail.
+That stopped a Body that used to empty itself: seed 17 of `TestAnOverfullBodyDrainsThroughDelays` failed. A swollen `delay` paused what fed it, and its timers then waited for a rival that this very pause held up.
+The limits break such circles for backlogs, and now do so for a state whose timers have a stuck rival. We first counted only a timer that is later than its rival. That missed one of the same nanosecond, and then seeds 145, 282 and 398, where the runner holds an earlier one back.
+
+**Still open.** If the rival waits for something else, such as an unread output, and only that timer can make room, the Body stays full until its `limit` is raised. `TestATimerMakesRoomThoughAValueWaitsAtAGateBehindIt` is marked to fail.
+Seeds 187 and 221 of that test's first 400 do not empty within a minute either, and did not at `e62dd2c5`. Neither is traced. The first has a chain of delays that a gate compares, and is marked to fail. The second has no pause left, and may only be slow.
 
 ## Ties and tests
 

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -79,36 +80,40 @@ func (s *solo) outcome() map[string]string {
 // drainEach fills a Body for each seed, while components lose their hosts at different points of the stream, and then gives
 // all a host. It passes that Body to check, with one that had room and hosts throughout.
 func drainEach(t *testing.T, seeds uint64, timed []block, check func(t *testing.T, full, roomy *solo)) {
-	const batches, batch = 5, 150
 	if testkit.Short() {
 		seeds /= 10
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := rand.New(rand.NewPCG(seed, 0))
-			source := drawMeetings(r, timed)
-			roomy, full := newSolo(t, source), newSolo(t, source)
-			roomy.limit(1 << 30)
-			full.limit(1 << 30)
-			offers := []string{"x", "y", "z"}
-			for n := range int64(batches) {
-				if gone := r.IntN(3); gone < len(offers) {
-					offers = slices.Delete(offers, gone, gone+1)
-				}
-				full.offer(slices.Clone(offers)...)
-				full.sendLoads(n*batch, (n+1)*batch)
-				roomy.offer("x", "y", "z")
-				roomy.sendLoads(n*batch, (n+1)*batch)
-			}
-			full.limit(max(full.stored()/2, smallLimit/2))
-			full.offer("x", "y", "z")
-			full.run(time.Minute)
-			roomy.run(time.Minute)
-			if check(t, full, roomy); t.Failed() {
-				t.Logf("%s\nhas the troubles %+v", source, full.member.Status().Troubles)
-			}
+			drainOne(t, seed, timed, check)
 		})
+	}
+}
+
+func drainOne(t *testing.T, seed uint64, timed []block, check func(t *testing.T, full, roomy *solo)) {
+	const batches, batch = 5, 150
+	r := rand.New(rand.NewPCG(seed, 0))
+	source := drawMeetings(r, timed)
+	roomy, full := newSolo(t, source), newSolo(t, source)
+	roomy.limit(1 << 30)
+	full.limit(1 << 30)
+	offers := []string{"x", "y", "z"}
+	for n := range int64(batches) {
+		if gone := r.IntN(3); gone < len(offers) {
+			offers = slices.Delete(offers, gone, gone+1)
+		}
+		full.offer(slices.Clone(offers)...)
+		full.sendLoads(n*batch, (n+1)*batch)
+		roomy.offer("x", "y", "z")
+		roomy.sendLoads(n*batch, (n+1)*batch)
+	}
+	full.limit(max(full.stored()/2, smallLimit/2))
+	full.offer("x", "y", "z")
+	full.run(time.Minute)
+	roomy.run(time.Minute)
+	if check(t, full, roomy); t.Failed() {
+		t.Logf("%s\nhas the troubles %+v", source, full.member.Status().Troubles)
 	}
 }
 
@@ -127,15 +132,25 @@ func TestTimersKeepTheirPlaceWhileAnOverfullBodyDrains(t *testing.T) {
 	drainEach(t, 20, []block{{"debounce", `for = "500ms"`}}, sameOutcome)
 }
 
+var delays = []block{{"delay", `for = "1500ms"`}, {"delay", `spacing = "1ms"`}}
+
 // A delay that swells may let timers pass paused values, so the outcome can differ.
-func TestAnOverfullBodyDrainsThroughDelays(t *testing.T) {
-	drainEach(t, 20, []block{{"delay", `for = "1500ms"`}, {"delay", `spacing = "1ms"`}}, func(t *testing.T, full, _ *solo) {
-		for name, traffic := range full.member.local.Saved().Traffic() {
-			if traffic.Waiting > 0 || traffic.Timers > 0 {
-				t.Errorf("%s is left with %+v", name, traffic)
-			}
+func isDrained(t *testing.T, full, _ *solo) {
+	for name, traffic := range full.member.local.Saved().Traffic() {
+		if traffic.Waiting > 0 || traffic.Timers > 0 {
+			t.Errorf("%s is left with %+v", name, traffic)
 		}
-	})
+	}
+}
+
+func TestAnOverfullBodyDrainsThroughDelays(t *testing.T) { drainEach(t, 20, delays, isDrained) }
+
+// See journal/bugs/timer-ahead-at-a-gate.md.
+func TestAnOverfullBodyDrainsThroughAChainOfDelaysThatAGateCompares(t *testing.T) {
+	testkit.Long(t)
+	if t.Parallel(); !known.Bug(t, "is left with") {
+		drainOne(t, 187, delays, isDrained)
+	}
 }
 
 // The gate waits for "bulk", which would turn the backlog into twenty times as much.
