@@ -33,9 +33,12 @@ Three hosts and the load shared four cores of a crowded machine. Lateness runs f
 
 By itself, in another house, it took the lateness from 53.2 and 63.1 ms to 3.1 and 13.6, while answers took 2.8 and 17. So a timer is now as late as any answer, and its p99 is the Body's.
 
+The reference Body, which has no timers, pays nothing that three pairs could show. At 5,000 a second its hosts took 104, 99 and 91 µs an input before, and 103, 96 and 87 after.
+At 300,000 they took 4.6, 4.2 and 4.6, and then 4.4, 4.6 and 4.6. There p50 went from 5.2, 4.2 and 7.0 ms to 4.5, 7.4 and 9.5, which a quiet machine should check.
+
 ## What it leaves
 
 A wait that began before the version rose has a stamp of the old kind, so it can end up to 50 ms early, once. The Body does not record when its version rose, and timers with two allowances
 would fire out of order. The changelog says so.
 
-`TestOneOrder` failed on two of 2,000 new seeds. My first guess was that the shorter allowance had exposed a race. Both failed in the same way without this change, and both were mistakes of that test's judge.
+`TestOneOrder` failed on two of 2,000 new seeds. My first guess was that the shorter allowance had exposed a race. Both failed in the same way without this change, and both were mistakes of that test's judge. With that mended, all 2,000 pass.
