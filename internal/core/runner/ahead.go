@@ -10,7 +10,11 @@ import (
 // See journal/bugs/path-falls-behind-a-timer.md.
 
 // placeAhead returns the origin of a timer that follows a call of the origin last, and goes before one of the origin next.
-func (u *unit) placeAhead(t *timer, due record.Origin, last, next *record.Origin) record.Origin {
+func (u *unit) placeAhead(t *timer, own record.Origin, last, next *record.Origin) record.Origin {
+	due := own
+	if before := last.Due(); wasPassed(last) && due.Compare(&before) <= 0 {
+		due = due.Behind(&before)
+	}
 	turn := due
 	if u.fine && u.resume != nil && (u.timersUntil == nil || due.Compare(u.timersUntil) <= 0) {
 		if turn = *u.resume; !u.mixed && turn.Compare(new(last.Turn().Origin())) < 0 {
@@ -21,7 +25,7 @@ func (u *unit) placeAhead(t *timer, due record.Origin, last, next *record.Origin
 		turn.Lower(next.Turn().Origin())
 	}
 	if turn.Compare(&due) >= 0 {
-		return due
+		return own
 	}
 	if due.Seq == record.TimerSeq && due.Tie>>32 == uint64(u.index) { // The unit's last call may not tell of one that was due with it.
 		due.Tie = uint64(u.index)<<32 | u.countEmitted()&math.MaxUint32

@@ -319,7 +319,9 @@ func (u *unit) isOverdue(order int64, value *record.Origin) bool {
 func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	r := u.runner
 	origin := record.Origin{Time: t.order, Seq: record.TimerSeq, Tie: uint64(u.index) << 32}
-	if last.IsAhead() {
+	if wasPassed(last) && origin.Compare(last) > 0 { // That call is ahead of this one's own place, and only its birth tells its time.
+		last = &record.Origin{Time: r.Clock.Corrected(last.Birth.At, last.Birth.Epoch), Seq: origin.Seq, Tie: origin.Tie}
+	} else if last.IsAhead() {
 		last = new(last.Due())
 	}
 	if origin.Compare(last) <= 0 {

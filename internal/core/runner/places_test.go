@@ -185,3 +185,25 @@ func TestTimersThatReturnTogetherKeepTheirOrderToTheNanosecond(t *testing.T) {
 	o.live(o.now + int64(time.Second))
 	o.shows("out", "1 2")
 }
+
+func TestTimersKeepTheirAgesBehindOneThatTookThePlaceOfItsReturn(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; filter "ones" {; from = door; when = value == 1;}; delay "it" {; from = ones; for = "10s";};
+		map "less" {; from = it; to = -value;}; output "out" { from = [it, less] }`+actOnIt)
+	o.lasting, o.frozen, o.config.Slack = true, true, 5*time.Second
+	o.without()
+	start := o.now
+	for _, second := range []time.Duration{0, 2, 3} {
+		o.live(start + int64(second*time.Second))
+		o.tellLater("door", "1")
+	}
+	door, it := o.positions([]string{"door"})[0], o.positions([]string{"it"})[0]
+	o.pause(door, it)
+	o.tellLater("door", "2")
+	o.live(start + int64(16*time.Second))
+	o.pause(door)
+	o.live(o.now + int64(time.Second/2))
+	o.pause()
+	o.live(o.now + int64(10*time.Second))
+	o.bornAt(start, 10, 12, 13)
+}
