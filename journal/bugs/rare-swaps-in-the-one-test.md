@@ -111,3 +111,11 @@ Two seeds failed on `bb2e7d1e`. Both pass there with only the judge changed, and
 
 **Wrong guess.** We took the first for a fault of the runner's, since three timers were due in one nanosecond. The runner's own origins showed that the tie was broken rightly.
 With `"wait"` the same shape keeps its order, which `TestTimersThatGoAheadKeepTheirPathsInOrderBesideAJoinThatWaits` pins. It never failed.
+
+## The seeds from 6020001
+
+| Commit | Seeds | Cause | Fix |
+|---|---|---|---|
+| `d24345d8` | 6026108, 6028260 | A leader that [applies entries ahead](../cards.md) of its own disk trimmed them from its log before Raft had read them. Raft panicked, and a sound holder retired its replica. | The log is kept until Raft has handed those entries over. `TestTheLogKeepsWhatWasAppliedAheadUntilRaftHasHandedItOver` failed before. |
+| `d24345d8` | 6024604 | A timer had taken the place of its return. Once nothing was stuck, the next followed that place, and the one after it counted as born then. So a value seemed younger by up to the pause's length. The fix for the second suspicion had made that common enough to show. | A timer that does not go ahead keeps its own place behind such a call. `TestTimersKeepTheirAgesBehindOneThatTookThePlaceOfItsReturn` failed before. |
+| A later one, with both fixes | 6030017 | The judge gave a timer the place of a parked value, though the run had given it that of a value that was ahead. | It now takes only a value that is ahead for such a place. |

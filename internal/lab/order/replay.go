@@ -215,7 +215,7 @@ func (j *Judge) ring(told runner.Testimony) {
 	made.Origin = made.Dated(j.clock)
 	made.first = made.Noted(j.runners)
 	j.checkTimerTime(made, t, told)
-	if j.shareNextPlace(made, t, told); place.IsAhead() {
+	if j.shareNextPlace(made, t, told, place.IsAhead()); place.IsAhead() {
 		j.noteAhead(made, place.Turn().Origin())
 		j.noteReturn(made, place.Due().Time)
 	}
@@ -267,7 +267,8 @@ func (j *Judge) timeOfPlace(c int, t trial.Timer, since uint64) int64 {
 }
 
 // shareNextPlace follows a timer that has gone before an earlier value, since that value sees a time at which the timer is due.
-func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony) {
+// If that place is ahead of a turn, so is the value.
+func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony, isAhead bool) {
 	p := j.parts[made.component]
 	if told.Origin.Depth == 0 && told.Origin.Seq != 0 {
 		return
@@ -278,7 +279,7 @@ func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony)
 	}
 	named := slices.ContainsFunc(p.inlets, isNamed)
 	for _, in := range p.inlets {
-		if len(in.waiting) == 0 || named && !isNamed(in) {
+		if len(in.waiting) == 0 || named && !isNamed(in) || isAhead && (in.waiting[0].from == nil || in.waiting[0].from.ahead == nil) {
 			continue
 		}
 		next := in.waiting[0].at(j.clock)
