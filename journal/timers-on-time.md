@@ -38,7 +38,8 @@ At 300,000 they took 4.6, 4.2 and 4.6, and then 4.4, 4.6 and 4.6. There p50 went
 
 ## What it leaves
 
-A wait that began before the version rose has a stamp of the old kind, so it can end up to 50 ms early, once. The Body does not record when its version rose, and timers with two allowances
-would fire out of order. The changelog says so.
+A wait that began before the version rose has a stamp of the old kind. At first it could so end up to 50 ms early, and an independent tester (a model) would not accept that as a limit.
+Timers with two allowances would fire out of order. So the Body now records that it had a program before version 6, and its timers keep the 50 ms for good. `TestTimersAllowForTheStampsOfAnEarlierVersion` failed before.
+Only Bodies founded since have the gain. To give it to the others, the leader could ease the Body's time back by 50 ms as the version rises, and drop the mark once that has passed. That has not been built.
 
 `TestOneOrder` failed on two of 2,000 new seeds. My first guess was that the shorter allowance had exposed a race. Both failed in the same way without this change, and both were mistakes of that test's judge. With that mended, all 2,000 pass.

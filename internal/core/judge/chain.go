@@ -100,6 +100,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	if c.Rules > next.Rules {
 		b.adoptRules(&next)
 	}
+	if next.Version < record.StampsSince && c.Raise >= record.StampsSince && !next.Program.IsZero() {
+		next.OldStamps = true
+	}
 	next.Version = max(next.Version, c.Raise)
 	if c.Legacy != nil {
 		b.noteLegacy(c.Legacy)

@@ -38,7 +38,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	}
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, true
 	// Epochs go on rising, for receivers that refuse a lower one.
-	l.View = &view.View{Rules: old.Rules, Version: old.Version, Program: old.Program, Settings: old.Settings, Labels: old.Labels, FirstNames: old.FirstNames, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
+	l.View = &view.View{Rules: old.Rules, Version: old.Version, OldStamps: old.OldStamps, Program: old.Program, Settings: old.Settings, Labels: old.Labels, FirstNames: old.FirstNames, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
 	if old.Backups.Schedule.Every > 0 {
 		l.View.Backups = view.Backups{Schedule: old.Backups.Schedule, Round: 1, Asked: now}
 	}

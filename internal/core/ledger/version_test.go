@@ -3,13 +3,16 @@ package ledger
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestALedgerStopsAtAVersionThatItCannotRead(t *testing.T) {
@@ -33,6 +36,21 @@ func TestUnknownRulesAndLowerVersionsAreRejected(t *testing.T) {
 	for _, c := range []record.Command{{Rules: view.MendedRules + 1}, {Raise: version.Oldest - 1}} {
 		if _, rejection := r.command(c); rejection == nil {
 			t.Errorf("%s was accepted", wire.MustJSON(c))
+		}
+	}
+}
+
+// See journal/timers-on-time.md.
+func TestTimersAllowForTheStampsOfAnEarlierVersion(t *testing.T) {
+	for from, slack := range map[version.Number]time.Duration{5: timing.HoldTime, 6: timing.StampTime} {
+		r := newRig(t)
+		r.View.Version, r.View.OldStamps = from, false
+		r.restart()
+		r.must(record.Command{Raise: record.StampsSince})
+		raised := record.TimerSlack(r.View)
+		testkit.Must(t, r.Refound(record.Found{Founder: view.Member{Name: "heir", Offers: []string{view.Storage}}}, 2))
+		if recovered := record.TimerSlack(r.View); raised != slack || recovered != slack {
+			t.Errorf("from version %d, timers allow %v, and after a recovery %v", from, raised, recovered)
 		}
 	}
 }

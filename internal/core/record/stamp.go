@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -20,4 +21,12 @@ func StampAge(v version.Number) time.Duration {
 		return timing.HoldTime
 	}
 	return timing.StampTime
+}
+
+// TimerSlack is the most that StampAge has been for any value whose wait may still run.
+func TimerSlack(v *view.View) time.Duration {
+	if v.OldStamps {
+		return timing.HoldTime
+	}
+	return StampAge(v.Version)
 }

@@ -25,6 +25,8 @@ type View struct {
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Version says what members may write. It is 0 until a host with format 4 has led the Body.
 	Version version.Number `json:"version,omitempty"`
+	// OldStamps is set if the Body had a program before record.StampsSince, whose waits may count from times that were less exact.
+	OldStamps bool `json:"old_stamps,omitempty" since:"6"`
 	// Rules is MendedRules once the chain has said so, and 0 before. See HasFormat3Rules.
 	Rules int `json:"rules,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.

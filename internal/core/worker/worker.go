@@ -257,7 +257,7 @@ func (w *Worker) startRunner() error {
 	w.tracer.Begin(program.Graph, program.Instances, tuning.ChunkBytes)
 	started, err := runner.New(runner.Config{
 		Link: runnerLink{w}, Witness: witnessOf(w.member.Env), Estate: w.estate, Keepsakes: w.keeping.keepsakes, Tracer: &w.tracer, Retries: w.retried != program.Hash, Version: w.member.View().Version,
-		Graph: program.Graph, Instances: program.Instances, Earlier: w.earlier, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: record.StampAge(w.member.View().Version), Host: w.member.Self,
+		Graph: program.Graph, Instances: program.Instances, Earlier: w.earlier, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: record.TimerSlack(w.member.View()), Host: w.member.Self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
 	if w.estate = (runner.Estate{}); err != nil {
