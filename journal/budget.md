@@ -1,5 +1,7 @@
 # Drains keep to one budget for each host
 
+**This has been undone,** for the reasons in [the cost of a drain](drain-cost.md).
+
 **Decision.** On a host with many busy Bodies, leaders read backlogs from the disk at a rate that all of them share. It grows while the host's waves are quick, and shrinks while they queue.
 A backlog that a return has set going is also sent within 3.5 s whatever the budget says, since the five seconds go first. Drains no longer have precedence on the host's loops.
 

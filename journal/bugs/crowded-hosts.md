@@ -68,3 +68,4 @@ So the mean load misleads: a machine that is half busy has no time to spare just
 
 **The cause was the backlog** of the Bodies whose only display had slept. [Handing that over by number](../backlogs.md) ended the late recoveries in `--scenario sleep`, which plays these faults, at this density.
 [A budget for drains](../budget.md) then spared more of the other Bodies' inputs, but late recoveries came back. At `d9a316ae`, three runs of the command above had [13, 0 and 0](../budget.md#on-a-machine-of-its-own), against none before the budget.
+[Without that budget](../drain-cost.md#before-and-after), two runs had no violation, and their slowest recovery took 2.9 s. A third had 13 late ones, while the VM's cores waited long for their host.

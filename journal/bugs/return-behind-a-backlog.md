@@ -35,6 +35,7 @@ Distance adds next to nothing, so no window is too narrow. The `delay` kept both
 But values must wait for a sleeping device, and `TestAHostStaysSmallWhateverWaitsForIt` could no longer send its backlog. A refused reading is worse than a late one, so it was undone.
 
 **What has been mended.** Values that wait for an `output` or `display` are now [handed over by number](../backlogs.md). Those that wait for a component that computes are not.
+[Pacing them](../drain-cost.md#pacing-tried-again) hardly spared their neighbours, and made new values later.
 
 **Test.** `TestNewValuesFlowSoonAfterTheOnlyHostOfANeedReturns`, in the simulator, is marked to fail. About one seed in five shows it. On real processes, use two cores:
 
