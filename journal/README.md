@@ -42,7 +42,8 @@ today's are in [performance](../docs/performance.md).
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Backlogs by number](backlogs.md) | A plan hands an output its backlog, and a returned replica applies after the drain. |
 | [Segments](segments.md) | A holder that commits wait for gets the state first, and its backlog later. |
-| [A budget for drains](budget.md) | Backlogs are read at a rate that follows the host's queue, but in time for the five seconds. |
+| [A budget for drains](budget.md) | Backlogs were read at a rate that followed the host's queue. That was undone. |
+| [The cost of a drain](drain-cost.md) | Nothing paces a backlog, since every way of doing so made new values later. It costs less instead. |
 | [Two leads from a soak](soak-leads.md) | An effect behind slow saves, and a store that cleans late, are neither stalls nor leaks. |
 | [Continued plans](continued-plans.md) | A plan that moves nothing leaves the runners at work, and slow calls and timers outlive any other. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |

@@ -98,7 +98,9 @@ At 120 s, two of each ran side by side, in three rounds. The VM waited 11, 33 an
 | After: the storm and churn of [crowded hosts](bugs/crowded-hosts.md#one-late-recovery-from-end-to-end), on the disk | 0; 0; 13 | 2.7; 2.9; 9.9 | 2.1; 2.4; 8.5 | 0.9; 0.5; 15 |
 
 Each run of the last round also had 16 to 19 late replacements of a holder. On the shared Xeon, one run at 120 s had 10 late recoveries, of up to 6.8 s.
-RESULT1200
+One there at 1,200 s had 17, and 25 late replacements. Every output resumed within 3.1 s, the slowest new value took 40 s, and healthy Bodies left 73% unserved. It refused 6.2 million inputs in all, against 3.2 and 4.0 million in spare time.
+
+CI's fleets also ran in those three rounds, without `--skip-held`. The storm passed each time. The churn passed with the seeds 77121, 77122 and 88232, and had one or two late recoveries with 88231, 77123 and 88233, the last two in the slow round.
 
 ## What is left
 
