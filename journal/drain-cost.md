@@ -101,6 +101,7 @@ Each run of the last round also had 16 to 19 late replacements of a holder. On t
 One there at 1,200 s had 17, and 25 late replacements. Every output resumed within 3.1 s, the slowest new value took 40 s, and healthy Bodies left 73% unserved. It refused 6.2 million inputs in all, against 3.2 and 4.0 million in spare time.
 
 CI's fleets also ran in those three rounds, without `--skip-held`. The storm passed each time. The churn passed with the seeds 77121, 77122 and 88232, and had one or two late recoveries with 88231, 77123 and 88233, the last two in the slow round.
+Seed 88231 did the same again, in the same Body, and passed with the flag, so that is [the known wait](bugs/other-sources-wait-at-a-meeting.md). Those two runs first shared five cores with each other and with the long sleep, and then had 9 and 5 violations.
 
 ## What is left
 
