@@ -6,6 +6,19 @@ A copy of the state is written once, as tables.** Sharing a sync among a quiet h
 *Cards* here are files in memory with 30 ms added to each sync, on `home` links. *The house* has 204 components on three hosts. Its bridge, one connection, sends 55% of the messages,
 and its rate triples for a tenth of each second. Every answer was checked, and none was wrong. The machine was busy with other work, so trust ratios.
 
+These are alternating runs of `bodylab house --conditions cards` at 5,000 events a second, with seeds 21 to 23. The later build also has other changes of the same hour.
+
+| | Before | After | Target |
+|---|---|---|---|
+| p99, ms | 606; 2,523; 1,409 | **369**; 79; 84 | 120 |
+| The worst answer while the leader's card stalls for 1 s | 1,308; 1,890; 1,531 | 91; 96; 96 | 120 |
+| While a follower's does, twice in each run | 272 to 1,752 | 93 to 98, and once **170** | 120 |
+| A refill of 128 MiB, s | 40, on a fixed house | 6.6; 6.6; 6.7 | 8 |
+| A refill of 1 GiB, once, at 200 a second | About 300, estimated | 25 | 60 |
+
+Seed 21 gave 104 and 95 ms when it was run again. The two slow runs came at a load average of 50 to 65, which is their likely cause, but that was not shown. Another house had 138 ms in a leader's stall.
+The floor is two syncs and the links, or about 65 ms. About once a second a commit takes three. That fits the start of a new file of the log, and was not looked into.
+
 ## One connection
 
 A connection could have 64 KiB unsaved, which is 160 Zigbee messages. On cards that is 2,750 a second. Past that the bridge's delay grew without bound, and its light switches waited in the same socket.
@@ -25,6 +38,17 @@ These are from the model in `credit_test.go`: 30 ms syncs, and p99 in ms. The sl
 | Narrowed by every late event, past 5/4 | 60 | 118 |
 | **The same, past 9/8** | 60 | 100 |
 | Once in a round trip, past the commit's time itself | 60, but it fell behind for good on 250 ms syncs | 90 |
+
+On real hosts, a house at 200 a second had these waits beside connections that published as fast as they could. They are single runs.
+
+| Flood | Before: its rate; the house's p99; the leader's MiB | After |
+|---|---|---|
+| One, on cards | 2,800; 93 ms; 65 | 17,800; 67 ms; 84 |
+| Twenty | 39,000; 150 ms; 122 | 65,000; 92 ms; 104 |
+| One, on a fast disk | 34,000; 15 ms; 95 | 62,000; 7 ms; 92 |
+| One, with all hosts on one core | 2,800; 89 ms; 66 | 18,800; 82 ms; 76 |
+
+Much of that is a cheaper leader. With the new credit alone, the last row was 17,800; 120 ms; 170. So a flood that fills the leader's processor does cost its neighbours about one more sync.
 
 `credit.Window` was not used. It goes by the quickest answer, and a card's quickest sync says little of its usual one. That is reasoned, not measured.
 
@@ -61,6 +85,13 @@ The simulator has three stories for this. `cards-stall` failed in 20 of 20 seeds
 | It answers for blobs at once | 17 |
 
 The last is what the one-line prototype would have shipped: a large value that was saved on two disks, and after a restart on one.
+
+**The list missed two things,** both because Raft's own count of what is applied now lags the ledger's. The first 500 seeds passed all the same.
+
+- A former leader could checkpoint and trim entries that Raft had yet to hand over. Raft then panicked, and a sound holder retired its replica. The test of order found it, and so did 4 of the next 1,500 seeds. The log is now kept until Raft has read it.
+- A leader that won again, while its disk still lacked its last term, could open the new one. Raft would then have dropped its first change of holders. This was found by reading, and a term now applies nothing ahead until Raft has handed over the earlier ones.
+
+With both mended, 3,050 seeds passed: 1,500 of any story, and the rest of those that stall disks.
 
 **A follower's stall was not free either.** It had seemed so at 30 events a second. At 5,000, answers took 204 to 232 ms just *after* each of four stalls.
 The first guess was the follower's loop, applying a second of entries. In fact the leader took the holder's late answer for proof that it was too slow, and had the bridge rest for three reviews.
