@@ -78,6 +78,8 @@ These runs followed, in this order, each on 10 or 16 busy cores. [That entry](bu
 | 6015001 to 6020000 | That, with the final fixes and the stricter judge below | 0 |
 | 6020001 to 6030000 | `d24345d8` | 3, from [two faults of the product](bugs/rare-swaps-in-the-one-test.md#the-seeds-from-6020001) |
 | 6030001 to 6035000 | A later one, with both fixed | 1, the judge's mistake |
+| 6035001 to 6050000 | `f81bbf45` | 1, the judge's mistake |
+| 6050001 to 6060000 | `1e9d3cf0` | 1, the same mistake |
 
 A clean run of 10,000 does not show that no rarer cause is left, as the run after the first proved. Several of those that were found showed only once in all these seeds.
 

@@ -119,3 +119,4 @@ With `"wait"` the same shape keeps its order, which `TestTimersThatGoAheadKeepTh
 | `d24345d8` | 6026108, 6028260 | A leader that [applies entries ahead](../cards.md) of its own disk trimmed them from its log before Raft had read them. Raft panicked, and a sound holder retired its replica. | The log is kept until Raft has handed those entries over. `TestTheLogKeepsWhatWasAppliedAheadUntilRaftHasHandedItOver` failed before. |
 | `d24345d8` | 6024604 | A timer had taken the place of its return. Once nothing was stuck, the next followed that place, and the one after it counted as born then. So a value seemed younger by up to the pause's length. The fix for the second suspicion had made that common enough to show. | A timer that does not go ahead keeps its own place behind such a call. `TestTimersKeepTheirAgesBehindOneThatTookThePlaceOfItsReturn` failed before. |
 | A later one, with both fixes | 6030017 | The judge gave a timer the place of a parked value, though the run had given it that of a value that was ahead. | It now takes only a value that is ahead for such a place. |
+| `f81bbf45`, `1e9d3cf0` | 6046697, 6057799 | The judge took the place of a spaced `delay`'s return for when its timer was due, and so expected a younger value than the run rightly gave. | It goes by when the timer was due. Both seeds pass on their commits with only that change. |

@@ -199,6 +199,9 @@ func (j *Judge) ring(told runner.Testimony) {
 	t, place := timers[0], told.Origin
 	if told.Origin = place.Due(); place.IsAhead() { // It may share that place with a value.
 		told.Origin.Depth = place.Depth - told.Origin.Ahead(place.Turn()).Depth
+		if p.live && told.Origin.Time > t.Due { // That is the place of its return, which noteReturn judges.
+			told.Origin.Time = j.timeOfPlace(c, t, j.runners)
+		}
 	}
 	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told), t.Noted)
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
