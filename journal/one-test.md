@@ -80,6 +80,7 @@ These runs followed, in this order, each on 10 or 16 busy cores. [That entry](bu
 | 6030001 to 6035000 | A later one, with both fixed | 1, the judge's mistake |
 | 6035001 to 6050000 | `f81bbf45` | 1, the judge's mistake |
 | 6050001 to 6060000 | `1e9d3cf0` | 1, the same mistake |
+| 6060001 to 6070000 | `72b6688f` | 1, [a fault of the broker's](bugs/broker-turn-after-an-outage.md) |
 
 A clean run of 10,000 does not show that no rarer cause is left, as the run after the first proved. Several of those that were found showed only once in all these seeds.
 

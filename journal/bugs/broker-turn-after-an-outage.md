@@ -1,0 +1,11 @@
+# After an outage, the broker published a longer path first
+
+**Found by** [the simulator's test of order](../one-test.md), in seed 6061227 on `72b6688f`.
+
+**How it shows.** One source reaches two `mqtt_out`s that share a topic, by paths of different lengths. All hosts restart while its value is on its way. The broker then publishes a longer path before a shorter one.
+
+**Cause.** The broker waits for a value on an output's own way only if that is of the same turn (`olderThanNext` in `broker/meeting.go`). It compares whole `Turn`s, which also hold the epoch that first noted the time.
+By our reading, that epoch differs between paths that were saved under different plans before the outage.
+
+**Still open.** With `u.origin.SharesTurn(&next)` in place of that comparison, the seed passes on its commit. That change has had no other test, and the bug has none of its own.
+`firstBranch` in `runner/order.go` compares turns in the same way, and has not been examined.
