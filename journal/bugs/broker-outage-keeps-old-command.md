@@ -136,12 +136,12 @@ An exact record would spare only those whose last ping was within the `expiry`.
 
 Every repeat counted as new, since none of those dates may be stored or sent.
 
-**Fix.** The leader keeps the last message's time in memory, and a repeat that only an earlier leader could date counts from the start of its client's last connection, which version 5 stores.
-At first it counted as a year old, and an independent tester (a model) saw a command of 2 s outlast an `expiry` of a day. If that connection was too short to carry the repeat, the earlier wait is forgotten, as in `3b4e5495`.
+**Fix.** The leader keeps the last message's time in memory, and a repeat that only an earlier leader could date counts as a year old, unless the session has had only one connection, whose start version 5 stores.
+An independent tester (a model) saw a command of 2 s so outlast an `expiry` of a day, and we then went by the start of any last connection. But that may have been too short to carry the repeat: seed 56 of `bodylab sim --mqtt --story chaos` took 16 s for 2. A reported expiry is the lesser harm.
 The host marks a repeat at QoS 1 with the event that version 5 has for QoS 2.
 It then takes the mark back, which a leader of `3b4e5495` would keep for a later message. The simulator's checker of ages now runs at version 5 too.
 
-**Cost.** Until the version rises, a fresh repeat after an election expires if its connection was older than the `expiry`, and is reported.
+**Cost.** Until the version rises, most repeats after an election outlast any `expiry`, and are reported.
 
 **Tests.** `TestARepeatAtVersion5CountsFromItsClientsLastMessage` and `TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld` failed before. `TestARepeatAmidAnUpgradeKeepsItsAge` runs beside a host of the release.
 
@@ -172,3 +172,13 @@ Judging by when a message *arrives* was the other option, but a paused subscribe
 
 Two planted faults show that it works. Of eight seeds of `split-2-2`, five caught a broker that takes repeats for new, and three one that ignores the wait on its way.
 `long-pause` was tried first, and missed the second in 80 seeds, because a paused host is given up before it passes anything on.
+
+### A repeat of a repeat
+
+**Found by** the simulator's checker of ages, in seed 39 of that story, at version 6. A repeat reached the broker 10 s old, and its connection ended before the client had the answer. Its second repeat counted as half a second old.
+
+**Cause.** A connection that had lasted a second was taken to have settled its predecessor's repeats. **Fix.** The session records that it has carried one, and the date then stays until the client sends something new, or has a connection without repeats.
+
+**Cost.** If a client's very next command is interrupted too, that counts from the earlier loss, and can expire with a report.
+
+**Tests.** `TestARepeatOfARepeatCountsFromItsFirstSending` and `TestARepeatAtVersion5MayBeFromBeforeItsLastConnection` failed before.

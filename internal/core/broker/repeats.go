@@ -24,9 +24,9 @@ func (b *Broker) at(steady time.Duration) view.Noted {
 }
 
 // noteLoss says from when a connection that has ended may have left a message unanswered. One that ended at its very
-// start may have left the repeats of the one before, which keep their date.
+// start may have left the repeats of the one before, which keep their date. So do those that it has carried, whose answers may be lost too.
 func (b *Broker) noteLoss(s *session, from view.Noted) {
-	hasWorked := b.until(from)-b.until(s.Since) >= brokerlink.LateAge
+	hasWorked := !s.Repeated && b.until(from)-b.until(s.Since) >= brokerlink.LateAge
 	if hasWorked || s.LostAt == (view.Noted{}) || b.until(from) < b.until(s.LostAt) {
 		s.LostAt = from
 	}
@@ -74,15 +74,15 @@ func (b *Broker) noteSpoke(s *session) {
 }
 
 // recallLoss follows the loading of a session. Before RepeatsSince only the last leader's memory had that moment,
-// and the log has only the start of the connection.
+// and the log has only the start of the connection, which bounds it if that was the first.
 func (b *Broker) recallLoss(s *session) {
 	if s.Port != nil || s.LostAt != (view.Noted{}) || b.datesRepeats() && s.connected() {
 		return
 	}
-	if s.LostAt = s.Came.At; s.LostAt == (view.Noted{}) {
+	if s.LostAt = s.Came.At; !s.Newcomer || s.LostAt == (view.Noted{}) {
 		s.LostAt = b.at(b.facts.Now - untimedAge)
 	}
-	s.LostAt.At -= int64(s.Came.Doubt)
+	s.LostAt.At, s.Repeated = s.LostAt.At-int64(s.Came.Doubt), true
 }
 
 // storeLosses follows the rise to RepeatsSince.
@@ -98,12 +98,16 @@ func (b *Broker) storeLosses() {
 func (b *Broker) waitOfRepeat(s *session, packet uint16) time.Duration {
 	if s.duplicate != packet {
 		if b.noteSpoke(s); s.LostAt != (view.Noted{}) {
-			s.LostAt = view.Noted{}
+			s.LostAt, s.Repeated = view.Noted{}, false
 			b.touchTerms(s)
 		}
 	}
 	if s.LostAt == (view.Noted{}) {
 		return 0
+	}
+	if !s.Repeated {
+		s.Repeated = true
+		b.touchTerms(s)
 	}
 	earliest, sure := b.facts.View.Clock.Earliest(s.LostAt)
 	if !sure {

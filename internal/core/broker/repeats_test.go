@@ -150,3 +150,34 @@ func TestARepeatAfterAnElectionAtVersion5IsNoOlderThanItsLastConnection(t *testi
 	r.elect()
 	r.expectRepeat("door=unlock q0 for 70s")
 }
+
+// repeatOnce has a connection send its last message again, which it then may or may not hear answered.
+func (c *conn) repeatOnce() {
+	c.send(brokerlink.Duplicate, 1, nil)
+	c.publish(message{Topic: "elsewhere", QoS: 1, Lifetime: 100}, "unlock")
+}
+
+func TestARepeatOfARepeatCountsFromItsFirstSending(t *testing.T) {
+	r := newRig(t)
+	r.client(lasting("phone")).quit(0)
+	r.settle()
+	r.wait(20 * time.Second)
+	phone := r.client(lasting("phone"))
+	r.wait(10 * time.Second)
+	phone.repeatOnce()
+	r.elect()
+	phone.quit(0)
+	r.settle()
+	r.expectRepeat("door=unlock q0 for 70s")
+}
+
+func TestARepeatAtVersion5MayBeFromBeforeItsLastConnection(t *testing.T) {
+	r := newRig(t)
+	r.facts.View.Version = 5
+	r.client(lasting("phone"))
+	r.wait(time.Hour)
+	r.client(lasting("phone"))
+	r.elect()
+	r.expectRepeat()
+	r.expectReports(expiredRepeat)
+}
