@@ -4,8 +4,8 @@
 
 **How it shows.** One source reaches two `mqtt_out`s that share a topic, by paths of different lengths. All hosts restart while its value is on its way. The broker then publishes a longer path before a shorter one.
 
-**Cause.** The broker waits for a value on an output's own way only if that is of the same turn (`olderThanNext` in `broker/meeting.go`). It compares whole `Turn`s, which also hold the epoch that first noted the time.
+**Cause.** The broker waits for a value on an output's own way only if that is of the same turn (`olderThanNext` in `broker/meeting.go`). It compared whole `Turn`s, which also hold the epoch that first noted the time.
 By our reading, that epoch differs between paths that were saved under different plans before the outage.
 
-**Still open.** With `u.origin.SharesTurn(&next)` in place of that comparison, the seed passes on its commit. That change has had no other test, and the bug has none of its own.
+**Fix.** It compares only what orders turns (`SharesTurn`). The seed then passes on its commit, and `TestAnOutputWaitsForAShorterPathOfItsTurnThatAnotherEpochNoted` failed before.
 `firstBranch` in `runner/order.go` compares turns in the same way, and has not been examined.

@@ -114,3 +114,23 @@ func (r *rig) nextStep() record.BrokerStep {
 	step, _ := record.ReadBrokerStep(&reader)
 	return step
 }
+
+// journal/bugs/broker-turn-after-an-outage.md
+func TestAnOutputWaitsForAShorterPathOfItsTurnThatAnotherEpochNoted(t *testing.T) {
+	r := newRig(t)
+	ports, fromFork := []shape.Port{{Type: "int"}}, []shape.Link{{Component: 1}}
+	output := func(name string) shape.Component {
+		return shape.Component{Name: name, Kind: "mqtt_out", Edge: shape.Effect, From: fromFork, Outbox: shape.BrokerOutbox, Broker: &shape.BrokerUse{Topics: []shape.Topic{{Start: "hall"}}}}
+	}
+	input := shape.Component{Name: "in", Kind: "input", Edge: shape.Input, Inbox: "int", Ports: ports}
+	program := r.deploy(input, shape.Component{Name: "fork", Kind: "map", From: []shape.Link{{}}, Ports: ports}, output("lamp"), output("log"))
+	r.broker = New(&r.saved, twoOutputs{program, nil}, r.facts)
+
+	turn := record.Origin{Time: r.facts.Time, Now: r.facts.Time, Seq: 1}
+	longer, shorter := record.SavedOrigin{Origin: turn.Step(0).Step(0)}, turn.Step(1)
+	shorter.Carried = record.Carried{Epoch: 1}
+	lamp := &port{component: 2, chunks: []record.Chunk{{First: 1, Count: 1, Time: turn.Time, Origins: longer.AppendRun(nil, 1)}}}
+	if _, waits := r.broker.olderThanNext(lamp, []underway{{origin: shorter, at: 1}}); !waits {
+		t.Error("the longer path goes first")
+	}
+}

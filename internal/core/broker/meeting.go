@@ -77,7 +77,7 @@ func (b *Broker) olderThanNext(p *port, all []underway) (at int, waits bool) {
 		if u.origin.Compare(&due) >= 0 {
 			break
 		}
-		if (u.timer || u.origin.Compare(&next) < 0) && kin.Awaits(p.component, u.at, u.behind, u.origin.Turn() == next.Turn()) {
+		if (u.timer || u.origin.Compare(&next) < 0) && kin.Awaits(p.component, u.at, u.behind, u.origin.SharesTurn(&next)) {
 			return u.at, true
 		}
 	}
