@@ -177,8 +177,9 @@ Two planted faults show that it works. Of eight seeds of `split-2-2`, five caugh
 
 **Found by** the simulator's checker of ages, in seed 39 of that story, at version 6. A repeat reached the broker 10 s old, and its connection ended before the client had the answer. Its second repeat counted as half a second old.
 
-**Cause.** A connection that had lasted a second was taken to have settled its predecessor's repeats. **Fix.** The session records that it has carried one, and the date then stays until the client sends something new, or has a connection without repeats.
+**Cause.** A connection that had lasted a second was taken to have settled its predecessor's repeats. **Fix.** The session records when it last carried one, and that second counts from then.
 
-**Cost.** If a client's very next command is interrupted too, that counts from the earlier loss, and can expire with a report.
+Commit `8681a31c` kept the date until the client sent something new, which needs no such second. But a command that followed a later ping then expired, and `TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge` failed.
+So a client whose pings still arrive a second after an answer that it never got is dated too late. Its link would have to be broken in one direction only.
 
 **Tests.** `TestARepeatOfARepeatCountsFromItsFirstSending` and `TestARepeatAtVersion5MayBeFromBeforeItsLastConnection` failed before.

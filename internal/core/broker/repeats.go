@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -24,9 +25,9 @@ func (b *Broker) at(steady time.Duration) view.Noted {
 }
 
 // noteLoss says from when a connection that has ended may have left a message unanswered. One that ended at its very
-// start may have left the repeats of the one before, which keep their date. So do those that it has carried, whose answers may be lost too.
+// start may have left the repeats of the one before, which keep their date. So does one that ended as it carried them, since their answers may be lost too.
 func (b *Broker) noteLoss(s *session, from view.Noted) {
-	hasWorked := !s.Repeated && b.until(from)-b.until(s.Since) >= brokerlink.LateAge
+	hasWorked := b.until(from)-b.until(cmp.Or(s.RepeatedAt, s.Since)) >= brokerlink.LateAge
 	if hasWorked || s.LostAt == (view.Noted{}) || b.until(from) < b.until(s.LostAt) {
 		s.LostAt = from
 	}
@@ -82,7 +83,7 @@ func (b *Broker) recallLoss(s *session) {
 	if s.LostAt = s.Came.At; !s.Newcomer || s.LostAt == (view.Noted{}) {
 		s.LostAt = b.at(b.facts.Now - untimedAge)
 	}
-	s.LostAt.At, s.Repeated = s.LostAt.At-int64(s.Came.Doubt), true
+	s.LostAt.At -= int64(s.Came.Doubt)
 }
 
 // storeLosses follows the rise to RepeatsSince.
@@ -98,17 +99,15 @@ func (b *Broker) storeLosses() {
 func (b *Broker) waitOfRepeat(s *session, packet uint16) time.Duration {
 	if s.duplicate != packet {
 		if b.noteSpoke(s); s.LostAt != (view.Noted{}) {
-			s.LostAt, s.Repeated = view.Noted{}, false
+			s.LostAt, s.RepeatedAt = view.Noted{}, view.Noted{}
 			b.touchTerms(s)
 		}
 	}
 	if s.LostAt == (view.Noted{}) {
 		return 0
 	}
-	if !s.Repeated {
-		s.Repeated = true
-		b.touchTerms(s)
-	}
+	s.RepeatedAt = b.now()
+	b.touchTerms(s)
 	earliest, sure := b.facts.View.Clock.Earliest(s.LostAt)
 	if !sure {
 		return untimedAge

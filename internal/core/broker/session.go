@@ -48,8 +48,8 @@ type terms struct {
 	HeardAt view.Noted `json:"heard_at,omitzero"`
 	// LostAt is from when that connection may have left a message unanswered, for as long as the client may yet repeat one.
 	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
-	// Repeated is set if the latest connection may have carried a repeat, and nothing new since.
-	Repeated bool `json:"repeated,omitempty" since:"6"`
+	// RepeatedAt is when the latest connection last carried such a repeat, unless something new has followed.
+	RepeatedAt view.Noted `json:"repeated_at,omitzero" since:"6"`
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`
 	// Grace is the least delay of its will, in seconds.
@@ -245,7 +245,7 @@ func (b *Broker) storeSession(s *session) {
 		if !s.deleted {
 			stored := s.terms
 			if !b.datesRepeats() {
-				stored.LostAt, stored.Repeated = view.Noted{}, false
+				stored.LostAt, stored.RepeatedAt = view.Noted{}, view.Noted{}
 			}
 			terms = wire.MustJSON(&stored)
 		}
