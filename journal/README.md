@@ -66,6 +66,9 @@ today's are in [performance](../docs/performance.md).
 
 | Speed | Decision |
 |---|---|
+| [The collector](collector.md) | Garbage is allowed by the number of Bodies, and squeezed only on a small board. |
+| [Starting WebAssembly](wasm-starts.md) | Data is joined and room reused. A snapshot would repeat random numbers. |
+| [A house in the lab](house.md) | Each automation has its own model. Every run, beside the last release. |
 | [Slow cards](cards.md) | Credit follows the time of a commit, no one disk delays it, and a copy is written once. |
 | [Rounds](rounds.md) | One goroutine reads, runs and writes. It replaced [the earlier path](remaining-costs.md), and part of [pacing](pacing.md). |
 | [The evaluator](evaluator.md) | Chains of components on a register machine. It replaced [closures](values.md). |

@@ -18,6 +18,7 @@ These are alternating runs of `bodylab house --size 1400 --rate 3000`, each pair
 | CPU an event, µs | 474, 464, 473, 443, 491 | 508, 477, 477, 478, 490 |
 
 So it costs about 3% of the CPU. The medians of p99 are equal, but the worst run is worse. A sixth pair (283 and 110 MiB; 35 and 381 ms) ran beside a compiler, and is left out.
+At 5,000 a second the cost is plainer. [Beside the last release](house.md), and so with other changes too, the CPU was 7% higher in all three pairs, and p99 was 37, 44 and 40 ms against 47, 24 and 27.
 
 ## The squeeze cost rate
 
