@@ -181,5 +181,7 @@ Two planted faults show that it works. Of eight seeds of `split-2-2`, five caugh
 
 Commit `8681a31c` kept the date until the client sent something new, which needs no such second. But a command that followed a later ping then expired, and `TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge` failed.
 So a client whose pings still arrive a second after an answer that it never got is dated too late. Its link would have to be broken in one direction only.
+That second is a threshold, and the bug stays open: `TestARepeatWhoseAnswerIsLostOnAOneWayLinkKeepsItsAge` is marked to fail. An independent tester (a model) showed it with a command that was 200 s old.
+The session could record which packets it has carried as repeats, so that only those keep the old date. That needs no threshold and spares a new command, and has not been built.
 
 **Tests.** `TestARepeatOfARepeatCountsFromItsFirstSending` and `TestARepeatAtVersion5MayBeFromBeforeItsLastConnection` failed before.

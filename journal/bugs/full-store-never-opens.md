@@ -27,3 +27,6 @@ A reviewer suspected that entries are emptied before the frame that trims them i
 
 **Still open.** If something else goes on taking whatever a start frees, the reserve is soon gone, and the store does not open. Giving it back in pieces would only put that off by a few starts, and leave each less room to compact in.
 Only a store that writes in place could go on, and Pebble does not. `TestAStoreThatNeedsEveryByteTakesTheRecordThatWouldFreeSome` is marked to fail.
+
+**A regression.** Since `3d21f0ac`, a copy's sorted rows go straight into tables, and a start empties only files of large values. So half a copy gives no room back, and a store whose reserve is spent does not open beside it.
+The test above missed that, because the same commit reversed its rows to keep them in the journal. An independent tester (a model) found it, and `TestAStoreWhoseReserveIsSpentOpensBesideHalfACopy` is marked to fail.

@@ -1,6 +1,6 @@
 # A quick restart after a kill could pass for a reboot
 
-**Found by** one failure of `TestALargeValueWhoseSyncOnceFailedSurvivesTheLossOfTheOtherCopy` on loaded cores. It then passed 94 times.
+**Found by** one failure of the test that is now `TestALargeValueWhoseSyncFailedOutlivesTheOtherHolder` on loaded cores. It then passed 94 times.
 
 **How it showed.** A holder was killed and started again at once, while another was away. The Body said that it had rebooted, and waited for the absent holder or a `vouch`.
 
