@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bufio"
 	"bytes"
 	"flag"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -140,6 +142,31 @@ var safetyRules = []history.Rule{
 
 var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)
 
+// firstCatch ends a search at the first seed that breaks such a promise, since a mutant may loop for ever in another.
+func firstCatch(t *testing.T, program string, args ...string) string {
+	search := exec.CommandContext(t.Context(), program, args...)
+	failures, err := search.StderrPipe()
+	if err == nil {
+		err = search.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer search.Wait()
+	defer search.Process.Kill()
+	var output strings.Builder
+	for lines := bufio.NewReader(failures); err == nil; {
+		var line string
+		line, err = lines.ReadString('\n')
+		if match := failedSeed.FindStringSubmatch(line); match != nil && slices.Contains(safetyRules, history.Rule(match[1])) {
+			return match[0]
+		}
+		output.WriteString(line)
+	}
+	t.Fatalf("not caught:\n%.2000s", output.String())
+	return ""
+}
+
 func TestMutants(t *testing.T) {
 	t.Parallel()
 	var cores sync.Mutex // A build leaves most of them idle, but a search takes all.
@@ -160,15 +187,7 @@ func TestMutants(t *testing.T) {
 			if mutant.story == OrderStory { // Only one program in a hundred or so meets some of these, and the first failure is enough.
 				seeds, most = 15*seeds, "1"
 			}
-			output, _ := exec.CommandContext(t.Context(), program, "sim",
-				"--story", mutant.story, "--seeds", fmt.Sprint("1-", seeds), "--max-failures", most).CombinedOutput()
-			caught := filter(failedSeed.FindAllStringSubmatch(string(output), -1), func(match []string) bool {
-				return slices.Contains(safetyRules, history.Rule(match[1]))
-			})
-			if len(caught) == 0 {
-				t.Fatalf("not caught:\n%.2000s", output)
-			}
-			t.Logf("caught by %d of %d seeds, as in %s", len(caught), seeds, caught[0][0])
+			t.Log("caught by ", firstCatch(t, program, "sim", "--story", mutant.story, "--seeds", fmt.Sprint("1-", seeds), "--max-failures", most))
 		})
 	}
 }
