@@ -150,6 +150,7 @@ today's are in [performance](../docs/performance.md).
 | [The cost of an input](input-cost.md) | What a full fleet spends on each stage, what each change saved, and what lost. A runner's state outlasts a plan. |
 | [Spent values](spent-values.md) | An entry leaves out the values that it consumes itself. |
 | [A crowded loop](crowded-loop.md) | On a full machine, a host keeps its rounds on one thread. |
+| [Where the time goes](where-the-time-goes.md) | The whole fleet, by phase and by machine. A tenth of the machines starve, and the Bodies on the others wait for them. |
 | [A fleet on one machine](fleet-disk.md) | The disk limits it before the processor does. Runs at 15, 18 and 24 Bodies a core, and what compression could save. |
 | [A cheaper input](fleet-cost.md) | A wave takes one step on each host and fewer rounds, and its memory is asked for ahead. How dense a machine may be. |
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |

@@ -310,7 +310,26 @@ The next things to try are fewer changes of holders on crowded hosts, and a retu
 **The question, written before the run.** Since the run above, [returns](returns.md) have changed in four ways, and so has the rule for slow disks. On one machine a storm went from 34 violations to 7, but in single runs on busy cores, and short slices had understated the churn's cost by half before.
 How many violations are left in the whole fleet, with traces on? Is any input still unknown, and does any Body stay down? The last is a rare event that only the whole fleet meets. The flags are the same, and the seed is new.
 
-The build was `c5b0c17c`, and the seed 1749613. [The manual](../docs/fleet.md#at-full-rate) has the figures. No input stayed unknown, and no Body stayed down in 12,553 losses of a majority. **Otherwise it went worse,** with 14,876 violations, and the calm did not serve 13% of its inputs. The lab's own unchanged work cost a tenth more, so the machines were slower too.
+The build was `c5b0c17c`, and the seed 1749613. The figures follow this paragraph. No input stayed unknown, and no Body stayed down in 12,553 losses of a majority. **Otherwise it went worse,** with 14,876 violations, and the calm did not serve 13% of its inputs. The lab's own unchanged work cost a tenth more, so the machines were slower too.
+
+| | Target | Measured |
+|---|---|---|
+| Bodies; cores | 12,000; 800 | 12,000; 800, of which 593 were busy in the calm and 657 in the churn |
+| CPU an input in the calm: hosts; clients and checks; whole machines | 13.3 µs in all | 6.1; 1.4; 9.9 µs |
+| Values saved and checked; lost or wrong; unknown | 0 | 21.0 billion; 0; 0 |
+| Largest process | | 1,383 MiB |
+| *Calm:* untouched Bodies' p50; their inputs not served | 0 | 340 ms; **12%** |
+| *Storm:* recovery p50; p99; worst | p99 1 s; 5 s | 0.43; **7.9; 13 s** |
+| Bodies that resumed with their majority; the slowest | Unaided; 5 s | 551; **6.4 s** |
+| Plans for a first loss: p99; most | 3 | 3; **7** |
+| Untouched Bodies' inputs not served: storm; return | 0 | **4.4%; 3.7%** |
+| Their slowest value; their plans | 1 s; 0 | **14 s; 1,049** |
+| *Five minutes of churn:* recovery p50; p99; worst | 5 s | 1.3; **7.1; 39 s** |
+| Flow after a host's return: p50; p99 | 5 s | 1.1; **9.4 s** |
+| Resuming once a majority is back: p50; worst | 5 s | 4.4; **47 s** |
+| Violations | 0 | **13,307** late, among 180,000 recoveries and returns. Another **1,569** were slow replacements of a host or, in a few cases, values that long had no outcome. No Body stayed down |
+| Time not serving, with a majority up | 0.1% | **36%** |
+| Waits for an absent holder after a reboot: number; p50; worst | | 3,514; 10; 80 s. An owner vouched in 578, where that holder had been replaced |
 
 **The next question.** Is that the machines, or one of our changes? One machine had shown the opposite. Six slices of five machines each run six builds in rotation, with one seed: the build of the first large run, `750dc229`, today's, and today's without each of three changes.
 

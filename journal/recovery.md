@@ -244,5 +244,5 @@ Each departure also costs a second plan, when the host has gone. Nothing was cha
 Of 100,000 new seeds of the simulator, 30 had a late recovery, of up to 10 s. None lost a value or forked.
 
 On hosts with no processor time to spare, new values have taken 8.1 s under overload, 7.6 s when a loss followed another holder's return, and over 30 s with 300 Bodies on two cores.
-Among [12,000 Bodies on 800 cores](../docs/fleet.md#at-full-rate), about one recovery in 14 was late.
+Among [12,000 Bodies on 800 cores](fleet.md#the-whole-fleet-again), about one recovery in 14 was late.
 A single HTTP send past a cut link takes about 7 s at round trips of 500 ms.
