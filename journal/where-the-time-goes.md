@@ -29,7 +29,7 @@ The shares are percentages of the cores' time, on the 90 machines that left the 
 
 A storm lasts 20 s and a sleep 40 s, so recoveries of those lengths ended only when the lost host returned.
 
-**How the limits were counted.** A prototype that only replicates and folds took 4 µs of CPU for an input, and the fleet sends 60 million a second. Whole machines took 2.1 times that, although they refused 9% of the calm's inputs.
+**How the limits were counted.** The floor for an input is taken as 4 µs of CPU, from a prototype of the reference workload with Raft, TLS and a synced log, and the fleet sends 60 million a second. Whole machines took 2.1 times that, although they refused 9% of the calm's inputs.
 An input waits 50 ms for the lab's next send on average, and then needs two round trips of 3 ms. The lab sends every 100 ms, so it can see no shorter recovery. The typical recovery took 7 to 11 times that.
 
 **How the shares were measured.** Each machine read `/proc/stat`, `/proc/pressure`, `/proc/diskstats` and its tunnel's CPU time every second. *Computing* is user time. *Kernel* has both sending and writing, which were not told apart, and *tunnel* is sending alone.
@@ -54,7 +54,7 @@ A commit needs only a majority, but a component or a leader on a starved host ho
 1,231 outputs lacked 681,752 saved values, and 453,681 inputs had no outcome. No host panicked, and no value came twice, wrong or out of order.
 The machines' reports list only their first violations, which name 58 of those Bodies. In 31 of them a replacement had failed, and in 15 those of two or more hosts had.
 
-The lab takes a neighbourhood's next disk 10 s after the last, and a replacement took 41 s at p90. So those 15 probably lost two holders' disks at once, which no promise covers, and **their waiting values would then be gone for good**.
+The lab may take a neighbourhood's next disk 10 s after the last, and a replacement took 41 s at p90. So those 15 probably lost two holders' disks at once, which no promise covers, and **their waiting values would then be gone for good**.
 The others are untraced: 22 s of closing was too short to tell late from stuck. The [run of 768](fleet-disk.md#through-a-storm-and-churn) showed the same on one machine, where it is cheaper to trace.
 
 ## What stands in the way

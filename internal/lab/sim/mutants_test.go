@@ -152,8 +152,7 @@ func firstCatch(t *testing.T, program string, args ...string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer search.Wait()
-	defer search.Process.Kill()
+	defer func() { _, _ = search.Process.Kill(), search.Wait() }()
 	var output strings.Builder
 	for lines := bufio.NewReader(failures); err == nil; {
 		var line string
