@@ -23,3 +23,9 @@ Linux allows one listener for a process, so where a container's manager already 
 
 **Tests.** `TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders` failed before. So did `TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders`, which also tries to lead the warden out of the folders.
 `TestAGuestsCommandLinksAFileThatItNamesByADescriptor` is marked to fail.
+
+## One failure
+
+`TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders` once saw an allowed rename fail, in a full run under the race detector. The test does not print the error.
+We guessed that a signal had made the kernel carry out the call twice, but 25 runs with a storm of signals at the caller passed. So did 108 plain runs under the race detector.
+From reading, the warden takes any error from its check that the caller still waits to mean that it has gone, `EINTR` included, and then hands the call back to fail. That has not been shown.
