@@ -89,7 +89,7 @@ func (h *household) conclude(ctx context.Context) {
 	}
 	h.plans = h.readChain(ctx)
 	h.countPlans(h.plans)
-	if len(h.outages) > 0 {
+	if len(h.outages) > 0 || h.starveClass() != fed {
 		digest.sample(plansInAll, int64(status.Epoch-h.epoch))
 	}
 	if h.untouched(h.run.acts[0]) {

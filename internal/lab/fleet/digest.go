@@ -38,6 +38,7 @@ const (
 	vouches          figure = "vouches"
 	machineBusy      figure = "machine busy"
 	replaceTime      figure = "replace"
+	leaveTime        figure = "leave"
 	formTime         figure = "form"
 	faultLateness    figure = "fault lateness"
 	plansToRecover   figure = "plans to recover"
@@ -52,7 +53,8 @@ const (
 	memberHeap       figure = "member heap"
 	diskBytes        figure = "disk bytes"
 	longWaits        figure = "long waits"
-	// unpromptedPlans is followed by a phase and a cause, and refusedFor by a reason.
+	// unpromptedPlans is followed by a phase and a cause, refusedFor by a reason, and heldBy by a class and what a starved member did for it.
+	heldBy          figure = "held: "
 	unpromptedPlans figure = "plans: "
 	refusedFor      figure = "refused: "
 )
@@ -275,7 +277,7 @@ func (t track) merge(other *track) {
 }
 
 func (h *home) untouched(a act) bool {
-	return !h.floods && !slices.ContainsFunc(h.outages, func(o outage) bool { return a.covers(o.from) })
+	return !h.floods && h.starveClass() == fed && !slices.ContainsFunc(h.outages, func(o outage) bool { return a.covers(o.from) })
 }
 
 // classOf classes a Body by its rate, and by how near the trouble of the first act comes to it.
@@ -285,6 +287,8 @@ func (r *run) classOf(h *home) string {
 	switch {
 	case h.floods:
 		return "flooding"
+	case r.acts[0].scenario == Starve:
+		class = h.starveClass()
 	case troubled(h):
 		class = "hit"
 	case slices.ContainsFunc(h.members, func(s *site) bool { return slices.ContainsFunc(s.homes, troubled) }):

@@ -58,8 +58,8 @@ type layout struct {
 	homes          []*home
 	phases         []phase
 	acts           []act
-	// surge is when the rates are multiplied.
-	surge phase
+	// surge is when the rates are multiplied, and famine when processes are starved.
+	surge, famine phase
 }
 
 // site is the place of one host process.
@@ -68,7 +68,7 @@ type site struct {
 	// slot is its place among the processes of its machine.
 	machine, slot int
 	offers        []string
-	slow          bool
+	slow, starved bool
 	// wary keeps the default, by which only the host's first Body may use it as a stand-in.
 	wary    bool
 	homes   []*home

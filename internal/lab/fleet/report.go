@@ -25,6 +25,8 @@ type Report struct {
 	// PlanCauses has them by phase and cause, with those of the warm-up.
 	UntouchedPlans int64            `json:"untouched_plans"`
 	PlanCauses     map[string]int64 `json:"plan_causes"`
+	// Held counts the seconds for which a starved member led a Body, or else ran its components.
+	Held map[string]int64 `json:"held_s,omitempty"`
 	// LongWaits counts the times that a sender waited for a majority past its usual timeout.
 	LongWaits int64 `json:"long_waits"`
 	// Figures holds each distribution that has samples, under its name and unit.
@@ -106,6 +108,7 @@ var overall = []row{
 	{rebootWaitTime, "wait for an absent holder after a reboot", "s"},
 	{machineBusy, "a machine's use in the calm", "percent"},
 	{replaceTime, "replacing a member", "s"},
+	{leaveTime, "leaving a starved member", "s"},
 	{plansToRecover, "plans to recover", ""},
 	{plansInAll, "plans in all", ""},
 	{recordsAdded, "records added", ""},
@@ -132,7 +135,7 @@ func (d *Digest) Report() *Report {
 		Vouches: d.Counts[vouches], LongWaits: d.Counts[longWaits],
 		LostMajority: d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
 		Figures: map[string]Distribution{}, Refusals: d.counted(refusedFor), PlanCauses: d.counted(unpromptedPlans),
-		Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
+		Held: d.counted(heldBy), Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}
 	for _, s := range d.Config.Scenarios {
 		r.WorstRecovery = max(r.WorstRecovery, float64(d.spread(recoveryTime.in(s)).Max())/units["s"])
@@ -204,6 +207,9 @@ func (r *Report) String() string {
 	t.Row("plans of untouched Bodies", "%d", r.UntouchedPlans)
 	for _, cause := range slices.Sorted(maps.Keys(r.PlanCauses)) {
 		t.Row("  plans", "%d in the %s", r.PlanCauses[cause], cause)
+	}
+	for _, hold := range slices.Sorted(maps.Keys(r.Held)) {
+		t.Row("held up", "%d s, of Bodies %s", r.Held[hold], hold)
 	}
 	t.Row("waits for a majority past the usual timeout", "%d", r.LongWaits)
 	t.Row("disk", "%.2f MiB a Body", r.Disk)

@@ -161,12 +161,17 @@ func (r *run) play(parent context.Context) error {
 	for _, h := range r.households {
 		loads.Go(func() { h.load(ctx) })
 		watches.Go(func() { h.watch(ctx) })
+		watches.Go(func() { h.watchFamine(ctx) })
 	}
 	var machine errgroup.Group
 	for _, p := range r.processes {
 		machine.Go(func() error { return p.suffer(ctx) })
-		if p.slow {
-			machine.Go(func() error { return p.stutter(ctx) })
+		if p.starved {
+			machine.Go(func() error { return p.stutter(ctx, r.famine, starvedStop, starvedRun) })
+		} else if p.slow {
+			machine.Go(func() error {
+				return p.stutter(ctx, phase{from: r.phases[warmPhase].from, to: r.end()}, meanStutter, meanStutter)
+			})
 			machine.Go(func() error { return p.stallDisk(ctx) })
 		}
 	}

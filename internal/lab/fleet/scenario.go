@@ -28,10 +28,12 @@ const (
 	Restart Scenario = "restart"
 	// Sleep pauses the only display of many Bodies, and replaces another of their holders before it wakes.
 	Sleep Scenario = "sleep"
+	// Starve leaves a tenth of the processes a tenth of their time.
+	Starve Scenario = "starve"
 )
 
 // Scenarios lists every scenario.
-var Scenarios = []Scenario{Calm, Churn, Storm, Split, Flood, Overload, Restart, Sleep}
+var Scenarios = []Scenario{Calm, Churn, Storm, Split, Flood, Overload, Restart, Sleep, Starve}
 
 // usualDuration is how long a scenario lasts unless told otherwise.
 func (s Scenario) usualDuration() time.Duration {
@@ -42,6 +44,8 @@ func (s Scenario) usualDuration() time.Duration {
 		return 100 * time.Second
 	case Sleep:
 		return sleepTime
+	case Starve:
+		return starveTime
 	}
 	return 20 * time.Second
 }
@@ -155,6 +159,9 @@ func (l *layout) stage(random *rand.Rand, scenario Scenario, length time.Duratio
 	case Sleep:
 		l.sleep(during)
 		l.addPhase("return", wakeTime)
+		l.addPhase("after", l.Calm)
+	case Starve:
+		l.starve(random, phase{from: during.from, to: l.addPhase("starved", leftTime).to})
 		l.addPhase("after", l.Calm)
 	case Flood:
 		l.homes[0].floods = true

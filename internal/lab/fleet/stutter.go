@@ -29,18 +29,18 @@ func (l *layout) chooseSlow(random *rand.Rand) {
 	}
 }
 
-// stutter holds the process up from the warm-up to the end of the load.
-func (p *process) stutter(ctx context.Context) error {
+// stutter has the process stop and run in turns, for spells of these mean lengths.
+func (p *process) stutter(ctx context.Context, during phase, stop, run time.Duration) error {
 	random := p.run.random("stutter", p.number)
-	spell := func() time.Duration {
-		return min(time.Duration(random.ExpFloat64()*float64(meanStutter)), longestStutter)
+	spell := func(mean time.Duration) time.Duration {
+		return min(time.Duration(random.ExpFloat64()*float64(mean)), longestStutter)
 	}
-	_ = p.run.await(ctx, p.run.phases[warmPhase].from)
-	for ctx.Err() == nil && p.run.now() < p.run.end() {
+	_ = p.run.await(ctx, during.from)
+	for ctx.Err() == nil && p.run.now() < during.to {
 		p.hold(&p.stuttering, true)
-		_ = lab.Sleep(ctx, spell())
+		_ = lab.Sleep(ctx, spell(stop))
 		p.hold(&p.stuttering, false)
-		_ = lab.Sleep(ctx, spell())
+		_ = lab.Sleep(ctx, spell(run))
 	}
 	return nil
 }
