@@ -220,13 +220,10 @@ func (r *Receiver) Buffered() bool {
 }
 
 // backlogged reports whether another chunk has arrived.
-func (r *Receiver) backlogged() bool { return r.waiting() > 0 }
-
-// waiting counts the chunks that have arrived.
-func (r *Receiver) waiting() int {
+func (r *Receiver) backlogged() bool {
 	r.client.mu.Lock()
 	defer r.client.mu.Unlock()
-	return len(r.queue)
+	return len(r.queue) > 0
 }
 
 func (r *Receiver) take() (Delivery, bool) {
@@ -326,9 +323,6 @@ func (c *Client) callBack() {
 	c.delivered.serve(c.ctx, func() {
 		c.mu.Lock()
 		owed, c.owed = c.owed, owed[:0]
-		for _, r := range owed {
-			r.owed = false
-		}
 		c.mu.Unlock()
 		for _, r := range owed {
 			r.announce()
@@ -344,7 +338,7 @@ func (r *Receiver) announce() {
 	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
-	for left, room := r.waiting(), creditBytes; ; left-- {
+	for left, room := r.beginTurn(), creditBytes; ; left-- {
 		chunk, ok := r.dequeue(left > 0 && room > 0)
 		if !ok {
 			return
@@ -356,6 +350,14 @@ func (r *Receiver) announce() {
 		r.handleAll(Deliveries{chunk.First, chunk.Last(), chunk.Epoch, chunk.host, chunk.First - r.expected.Load(), chunk.Values, r.typ})
 		r.expected.Store(chunk.Last() + 1)
 	}
+}
+
+// beginTurn counts the chunks that have arrived. Only one that arrives after it earns another turn.
+func (r *Receiver) beginTurn() int {
+	r.client.mu.Lock()
+	defer r.client.mu.Unlock()
+	r.owed = false
+	return len(r.queue)
 }
 
 func (r *Receiver) callsBack() bool { return r.handleAll != nil || r.handle != nil }

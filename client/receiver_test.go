@@ -155,19 +155,24 @@ func TestAHandleThatWaitsInSendStopsNeitherReceiptsNorClose(t *testing.T) {
 func TestOneReceiversBacklogDoesNotHoldUpAnothersFirstValue(t *testing.T) {
 	play(t, func(s *stage) {
 		const chunks, each = 5, creditBytes / 2
-		h, begin, calls := s.host("a", true), make(chan struct{}), make(chan string, chunks+2)
+		h, calls := s.host("a", true), make(chan string)
 		follow := func(name string) uint64 {
-			h.receiver(ReceiverOptions{HandleAll: func(Deliveries) { <-begin; calls <- name }})
+			h.receiver(ReceiverOptions{HandleAll: func(Deliveries) { calls <- name }})
 			return h.expectFollow(1)
 		}
-		first, busy, quiet := follow("first"), follow("busy"), follow("quiet")
+		first, second, busy, quiet := follow("first"), follow("second"), follow("busy"), follow("quiet")
 		h.chunk(first, 1, 1)
-		for i := range uint64(chunks) {
+		synctest.Wait()
+		h.chunk(second, 1, 1)
+		h.chunk(busy, 1, each)
+		synctest.Wait()
+		<-calls
+		synctest.Wait() // The rest arrives while the busy one waits for its turn behind the second.
+		for i := uint64(1); i < chunks; i++ {
 			h.chunk(busy, 1+i*each, (i+1)*each)
 		}
 		h.chunk(quiet, 1, 1)
 		synctest.Wait()
-		close(begin)
 		var order []string
 		for range chunks + 2 {
 			order = append(order, <-calls)
