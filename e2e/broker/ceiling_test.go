@@ -68,9 +68,14 @@ func expectNearItsBound(t *testing.T, h *BrokerHost) {
 const atCeiling = "the Body has grown to four times its limit"
 
 // raiseAtCeiling does what the owner is told to if a sound program outgrows the ceiling, which it must then have done.
-func raiseAtCeiling(t *testing.T, h *BrokerHost, limitMiB int64) {
-	Expect(t, 0, atCeiling, "", "recv", "errors", "--count", "1", "--dir", h.Dir)
-	if stored := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).StoredBytes; stored < 3*limitMiB<<20 {
+// The limit is 1 MiB. A timer holds values that a filter then drops, so with one the Body may shrink right after the report.
+func raiseAtCeiling(t *testing.T, h *BrokerHost, timer bool) {
+	_, rest, _ := strings.Cut(Expect(t, 0, atCeiling, "", "recv", "errors", "--count", "1", "--dir", h.Dir), atCeiling)
+	var reportedKiB int
+	if _, err := fmt.Sscanf(rest, ", at %d KiB", &reportedKiB); err != nil || reportedKiB < 4<<10 {
+		t.Errorf("an output reports its wait%s", rest)
+	}
+	if stored := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).StoredBytes; !timer && stored < 3<<20 {
 		t.Errorf("an output waits at only %d bytes", stored)
 	}
 	Succeed(t, "set", "limit", "1GiB", "--dir", h.Dir)

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,7 +56,7 @@ func fillChain(t *testing.T, limit string, times int, steps ...string) (*BrokerH
 func TestAChainThatOutgrowsTheCeilingWaitsAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	h, lamp := fillChain(t, "1MiB", 2, "ab", "bc", "cz")
-	raiseAtCeiling(t, h, 1)
+	raiseAtCeiling(t, h, false)
 	for n := range chainReadings {
 		want := fmt.Sprintf("a%08000d", n)
 		for _, step := range "bcz" {
@@ -100,7 +101,7 @@ func TestAForkThatOutgrowsTheCeilingWaitsAndLosesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h, lamp := fillChain(t, "1MiB", 2, chain.steps...)
-			raiseAtCeiling(t, h, 1)
+			raiseAtCeiling(t, h, slices.Contains(chain.steps, "cd."))
 			expectAnswers(t, lamp, chain.ways, 2, chain.path)
 		})
 	}

@@ -26,6 +26,7 @@ Linux allows one listener for a process, so where a container's manager already 
 
 ## One failure
 
-`TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders` once saw an allowed rename fail, in a full run under the race detector. The test does not print the error.
+`TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders` once saw an allowed rename fail, in a full run under the race detector. The test did not print the error, and now does.
 We guessed that a signal had made the kernel carry out the call twice, but 25 runs with a storm of signals at the caller passed. So did 108 plain runs under the race detector.
-From reading, the warden takes any error from its check that the caller still waits to mean that it has gone, `EINTR` included, and then hands the call back to fail. That has not been shown.
+From reading, the warden takes any error from its check that the caller still waits to mean that it has gone, `EINTR` included, and then hands the call back to fail. That has not been shown:
+297,669 renames under 10,000 signals a second at the caller, and 249,592 more with a second storm at every thread of the warden, all succeeded.

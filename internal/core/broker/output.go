@@ -63,7 +63,8 @@ func (b *Broker) holdOutput(s, obstacle *session) {
 		p.reported, p.reportedCeiling = true, p.atCeiling
 		report := s.describe() + ": its next message waits, because " + obstacle.describeAsObstacle()
 		if p.atCeiling {
-			report += ", and the Body has grown to four times its limit; break any loop through the broker, or raise the limit"
+			stored, _ := b.bodyBytes()
+			report += fmt.Sprintf(", and the Body has grown to four times its limit, at %d KiB; break any loop through the broker, or raise the limit", stored>>10)
 		}
 		b.reports = append(b.reports, report)
 		s.quietUntil = b.facts.Now + reportGap

@@ -18,7 +18,8 @@ import (
 // or as one that renames a file without falling back on a copy.
 func TestMain(m *testing.M) {
 	if os.Args[0] == "./rename" {
-		if os.Rename(os.Args[1], os.Args[2]) != nil {
+		if err := os.Rename(os.Args[1], os.Args[2]); err != nil {
+			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}
 		return
