@@ -1,9 +1,5 @@
-# Lights each room on movement, but only while someone is home.
+# Lights each room on movement, but only while someone is home. It uses the Body's own broker.
 name = "motion-light"
-
-const {
-  broker = "mqtt://127.0.0.1:1883"
-}
 
 # Set it with: echo false | bodyline send home
 variable "home" {
@@ -14,10 +10,9 @@ group "room" {
   param "linger" { default = "2m" }
 
   mqtt_in "occupied" {
-    broker = const.broker
-    topic  = "zigbee2mqtt/${param.name}_motion"
-    path   = ["occupancy"]
-    type   = bool
+    topic = "zigbee2mqtt/${param.name}_motion"
+    path  = ["occupancy"]
+    type  = bool
   }
 
   gate "wanted" {
@@ -38,11 +33,9 @@ group "room" {
 
   # It has no expiry, since nothing would send a dropped OFF again.
   mqtt_out "lamp" {
-    from       = lit
-    broker     = const.broker
-    topic      = "zigbee2mqtt/${param.name}_lamp/set"
-    payload    = { state = value ? "ON" : "OFF" }
-    repeatable = true # twice OFF does no harm, and one left in doubt keeps the lamp on
+    from    = lit
+    topic   = "zigbee2mqtt/${param.name}_lamp/set"
+    payload = { state = value ? "ON" : "OFF" }
   }
 }
 
