@@ -280,7 +280,7 @@ func (c *coopApp) export() *cobra.Command {
 			return nil
 		}),
 	}
-	cmd.Flags().StringVar(&addr, "listen", "127.0.0.1:7448", "the `host:port` to serve at, to anyone who can reach it")
+	cmd.Flags().StringVar(&addr, "listen", "127.0.0.1:7449", "the `host:port` to serve at, to anyone who can reach it")
 	return cmd
 }
 
