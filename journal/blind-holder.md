@@ -68,7 +68,7 @@ A first design kept the holder's marks apart as hearsay, and let the accused go 
 What remains cannot be told from the truth. While a holder at home is away, the co-op can say that it has seen a later boot of that disk, which is then refilled. If it falls silent meanwhile, the Body needs `recover`, as after a real image and a real loss.
 There are two costs. Under `holders one`, an image of the holder no longer stops when it meets the co-op, but shows the trouble `disputed`. And a co-op that has met a clone, which nobody at home has, stays out until it is enrolled again.
 
-Ten stories with a blind holder were then played with 120 seeds each. Only seeds 71, 75 and 88 of `lone-server-dies-at-night` failed, as they do without these rules: that story waits in vain for a base, which we have not traced. The search of all states was not repeated with these rules.
+Ten stories with a blind holder were then played with 120 seeds each. Only seeds 71, 75 and 88 of `lone-server-dies-at-night` failed, as they do without these rules: that story waited in vain for a base, [by its own fault](#a-base-that-was-never-due). The search of all states was not repeated with these rules.
 
 ## As a go-between
 
@@ -128,6 +128,13 @@ So a trial build, which is in the history as "Try the co-op's return with and wi
 
 On this slice, then, the pause is the lab's, since no real home shares its collector or is asked five times a second. Nothing in the product was changed for it.
 The slice never paused for 3.3 s, nor made a plan in a return. That a full thread then loses hosts, and so makes more work, is [known from earlier runs](coop-quiet-loss.md), but is not shown for that one.
+
+### A base that was never due
+
+We had taken the three failing seeds of `lone-server-dies-at-night` for a first copy that came late. That copy came within three seconds, and the story was waiting for the next.
+All three draw the load `large-state`, which adds 4 KiB of state with nearly every value. After ten minutes, seed 71 had 65 MB of state and 43 MB of log at the holder. A base is due when the log is twice the state, so none ever was, and one would only have made the copy larger.
+
+Under that load the story now adds and removes a backup key, which is the other cause of a base. It keeps its seeds and its load, and still needs two bases before the server dies. `TestALoneServerWhoseStateKeepsGrowingDiesAtNight` failed with each of its seeds before.
 
 ### The first sweeps
 

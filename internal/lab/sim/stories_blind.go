@@ -87,8 +87,13 @@ func (w *world) loneServerDies() {
 	remote := w.admitRemote()
 	wake := w.sleep(laptop)
 	w.requireRecovery()
-	for range 2 {
+	for _, key := range []string{backupKey, ""} {
 		trimmed := remote.drive.trimmed
+		if w.largeState { // The log never outgrows it, so only a change of readers makes a base due.
+			settings := w.newest.Settings
+			settings.BackupKey = key
+			w.command(record.Command{Settings: &settings}, func(record.Result) {})
+		}
 		w.await("a base", 10*settleLimit, func() bool { return remote.drive.trimmed > trimmed })
 	}
 	w.flurry()
