@@ -250,9 +250,7 @@ func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 	phone.Send(unlock)
 	time.Sleep(12 * time.Second)
 	hosts[2].Kill()
-	phone, unlock.Duplicate = ConnectWire(t, hosts[1].Addr, Lasting("phone")), true
-	phone.Send(unlock)
-	NextPacket[*packets.Puback](phone)
+	phone = RepeatAfterABreak(t, hosts[1].Addr, "phone", "phone", "unlock")
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("knock"), QoS: 1, PacketID: 9, Duplicate: true})
@@ -272,9 +270,7 @@ func TestACommandThatIsSentAgainAfterAnOutageOfAllKeepsItsAge(t *testing.T) {
 	lock := ConnectWire(t, h.Addr, Lasting("lock"))
 	lock.Subscribe("lock", 0)
 	Must(t, phone.Conn.Close())
-	phone = ConnectWire(t, h.Addr, Lasting("phone"))
-	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1, Duplicate: true})
-	NextPacket[*packets.Puback](phone)
+	phone = RepeatAfterABreak(t, h.Addr, "phone", "phone", "unlock")
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }
@@ -285,19 +281,15 @@ func TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge(t *testing.T) {
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
-	lock, phone := ConnectWire(t, h.Addr, Lasting("lock")), ConnectWire(t, h.Addr, Lasting("phone"))
+	lock := ConnectWire(t, h.Addr, Lasting("lock"))
+	ConnectWire(t, h.Addr, Lasting("phone"))
 	lock.Subscribe("lock", 0)
-	repeat := func(command string) {
-		phone = ConnectWire(t, h.Addr, Lasting("phone"))
-		phone.Send(&packets.Publish{Topic: "phone", Payload: []byte(command), QoS: 1, PacketID: 1, Duplicate: true})
-		NextPacket[*packets.Puback](phone)
-	}
 	time.Sleep(7 * time.Second)
-	repeat("unlock")
+	phone := RepeatAfterABreak(t, h.Addr, "phone", "phone", "unlock")
 	time.Sleep(1500 * time.Millisecond)
 	phone.Send(&packets.Pingreq{})
 	NextPacket[*packets.Pingresp](phone)
-	repeat("ring") // It was first sent after the ping.
+	RepeatAfterABreak(t, h.Addr, "phone", "phone", "ring") // It was first sent after the ping.
 	lock.Expect("lock", "ring")
 }
 
@@ -329,9 +321,7 @@ func TestAnOrderlyCloseDoesNotRenewACommandThatAProxyLost(t *testing.T) {
 	time.Sleep(8 * time.Second)
 	Must(t, onward.Close())
 	time.Sleep(100 * time.Millisecond) // The host sees the close before the next connection.
-	phone, unlock.Duplicate = ConnectWire(t, h.Addr, Lasting("phone")), true
-	phone.Send(unlock)
-	NextPacket[*packets.Puback](phone)
+	phone = RepeatAfterABreak(t, h.Addr, "phone", "phone", "unlock")
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }
@@ -344,9 +334,7 @@ func TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAg
 	time.Sleep(20 * time.Second)
 	hosts[2].Kill()
 	time.Sleep(3 * time.Second) // The leader misses that host meanwhile.
-	phone := ConnectWire(t, hosts[1].Addr, Lasting("phone"))
-	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1, Duplicate: true})
-	NextPacket[*packets.Puback](phone)
+	phone := RepeatAfterABreak(t, hosts[1].Addr, "phone", "phone", "unlock")
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }

@@ -66,6 +66,15 @@ func (c *WireClient) Publish(topic, payload string, retain bool) (code byte) {
 	return NextPacket[*packets.Puback](c).ReasonCode
 }
 
+// RepeatAfterABreak resumes a lasting session on a new connection, and has a message at QoS 1 answered that is marked as a repeat.
+func RepeatAfterABreak(t *testing.T, addr, client, topic, payload string) *WireClient {
+	t.Helper()
+	c := ConnectWire(t, addr, Lasting(client))
+	c.Send(&packets.Publish{PacketID: 1, QoS: 1, Topic: topic, Payload: []byte(payload), Duplicate: true})
+	NextPacket[*packets.Puback](c)
+	return c
+}
+
 // Expect takes the next packet, which must be this message, and acknowledges it at QoS 1.
 func (c *WireClient) Expect(topic, payload string) *packets.Publish {
 	c.T.Helper()

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/eclipse/paho.golang/packets"
-
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
@@ -80,17 +78,13 @@ func TestARepeatAmidAnUpgradeKeepsItsAge(t *testing.T) {
 	pi, _, _ := halfUpgraded(t)
 	pi.Do("set", "mqtt-anonymous", "true")
 	pi.Deploy("mqtt_in \"phone\" {\ntopic = \"phone\"\npayload = string\n}\nmqtt_out \"lock\" {\nfrom = phone\ntopic = \"lock\"\nexpiry = \"5s\"\n}")
-	lock, phone := ConnectWire(t, pi.Addr, Lasting("lock")), ConnectWire(t, pi.Addr, Lasting("phone"))
+	lock := ConnectWire(t, pi.Addr, Lasting("lock"))
+	ConnectWire(t, pi.Addr, Lasting("phone"))
 	lock.Subscribe("lock", 0)
-	repeat := func(command string) {
-		phone = ConnectWire(t, pi.Addr, Lasting("phone"))
-		phone.Send(&packets.Publish{Topic: "phone", Payload: []byte(command), QoS: 1, PacketID: 1, Duplicate: true})
-		NextPacket[*packets.Puback](phone)
-	}
 	time.Sleep(7 * time.Second)
-	repeat("unlock")
+	phone := RepeatAfterABreak(t, pi.Addr, "phone", "phone", "unlock")
 	time.Sleep(1500 * time.Millisecond)
 	phone.Publish("battery", "full", false)
-	repeat("ring") // It was first sent after that message.
+	RepeatAfterABreak(t, pi.Addr, "phone", "phone", "ring") // It was first sent after that message.
 	lock.Expect("lock", "ring")
 }

@@ -181,7 +181,31 @@ Two planted faults show that it works. Of eight seeds of `split-2-2`, five caugh
 
 Commit `8681a31c` kept the date until the client sent something new, which needs no such second. But a command that followed a later ping then expired, and `TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge` failed.
 So a client whose pings still arrive a second after an answer that it never got is dated too late. Its link would have to be broken in one direction only.
-That second is a threshold, and the bug stays open: `TestARepeatWhoseAnswerIsLostOnAOneWayLinkKeepsItsAge` is marked to fail. An independent tester (a model) showed it with a command that was 200 s old.
-The session could record which packets it has carried as repeats, so that only those keep the old date. That needs no threshold and spares a new command, and has not been built.
+That second was a threshold, and an independent tester (a model) broke it with a command that was 200 s old. The next section removes it.
 
 **Tests.** `TestARepeatOfARepeatCountsFromItsFirstSending` and `TestARepeatAtVersion5MayBeFromBeforeItsLastConnection` failed before.
+
+### An answer that was written and never heard
+
+**Cause.** A host took an answer that it had written for one that the client had heard. On a link that works only toward the broker, the client's later packets then renewed the date.
+We first meant to record only repeats. But the same happens to a first sending: UNLOCK is carried out, its answer is lost, a ping arrives 30 s later, and the repeat unlocks the door again as if it were new.
+
+**Fix.** A lasting session stores a trail of its last 1,024 messages above QoS 0, each with its identifier, a digest and its date. A repeat that is in the trail keeps that date.
+Repeats that follow it keep that date too, on later connections as well, until the client sends something new or uses the last identifier for another message. The trail is dropped once a connection has got past its start without a repeat.
+
+| Option | Why not |
+|---|---|
+| Record only the repeats, in the session's terms | It was built first, and passed the marked test. It does nothing for a first sending. |
+| Date only what the trail has | A repeat that was lost behind another was never seen, and would count as new. |
+| The host asks TCP which answers were acknowledged | On paper, that speaks only for the last hop, and is lost with the host. |
+| Ranges of identifiers in place of digests | On paper, a client that draws its identifiers at random would have every fresh repeat expire. |
+| A key for each of the 65,535 identifiers | On paper, it costs a write for each message and megabytes for each session. |
+
+**Cost.** A lasting session's progress is now stored in each step in which it publishes above QoS 0, and not once a second, with up to 15 entries of about 12 bytes. Its trail takes up to 14 KB.
+If two commands in a row are interrupted, with no new message between them, the second counts from the first, since it may have been lost behind it. If it expires, that is reported.
+
+**Limits.** 1,024 is the broker's Receive Maximum. MQTT 3.1.1 cannot be told of it, so such a client must keep to it by itself. At version 5 the trail is only in the leader's memory.
+The second after a CONNACK remains: a client is taken to have begun its repeats by the time that it sends anything later than that.
+
+**Tests.** `TestARepeatWhoseAnswerIsLostOnAOneWayLinkKeepsItsAge`, `TestARepeatKeepsItsAgeThoughANewMessageHasFollowedIt`, `TestARepeatThatWasLostBehindAnotherKeepsItsAge` and `TestACommandWhoseFirstAnswerIsLostOnAOneWayLinkKeepsItsAge` failed before.
+Two older tests had sent their first repeat to another topic than the second, which no client does. They now send the same message twice.

@@ -40,6 +40,11 @@ func fillEveryTable(r *rig) {
 	}
 	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
 	m := r.client(meter)
+	if r.facts.View.Version >= brokerlink.RepeatsSince {
+		for range trailPage {
+			m.publish(message{Topic: "unheard", QoS: 1}, "fills a page")
+		}
+	}
 	r.hosts[1].client(hello{Client: "lamp", Clean: true}, filter{Text: "command"})
 	m.publish(message{Topic: "news/a", QoS: 2}, "received")
 	m.publish(message{Topic: "news/b", QoS: 1, Retain: true, Lifetime: 600}, large)
@@ -88,7 +93,7 @@ func checkFormat(t *testing.T, at version.Number) {
 	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
-		if len(r.saved[table]) == 0 {
+		if len(r.saved[table]) == 0 && (table != trailTable || at >= brokerlink.RepeatsSince) {
 			t.Errorf("table %d has %d keys", table, len(r.saved[table]))
 		}
 	}

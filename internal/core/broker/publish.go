@@ -16,8 +16,12 @@ import (
 func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 	e, wait := e.Unaged()
 	message, ok := brokerlink.DecodeMessage(e.Body)
+	r := receipt{packet: e.Packet}
 	if ok && message.QoS > 0 {
-		wait = max(wait, b.waitOfRepeat(s, e.Packet))
+		if message.QoS == 2 || s.Expiry > 0 || s.duplicate == e.Packet { // No other is ever compared.
+			r.digest = digestOf(&message)
+		}
+		wait = max(wait, b.waitOfRepeat(s, r))
 	}
 	switch {
 	case !ok:
@@ -27,7 +31,7 @@ func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 		s.duplicate = 0
 		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publishAfter(wait, s, &message, e.Body))
 	default:
-		b.publishOnce(s, &message, e, wait)
+		b.publishOnce(s, &message, e, r, wait)
 	}
 	return ok
 }
@@ -46,11 +50,15 @@ func (b *Broker) acknowledge(s *session, kind brokerlink.OrderKind, packet uint1
 	}
 }
 
-// receipt stands for a QoS 2 message that its client has not released. A client that restarts may use
+// receipt stands for a message, such as one at QoS 2 that its client has not released. A client that restarts may use
 // its identifier again, so digest tells a new message from a repeat.
 type receipt struct {
 	packet uint16
 	digest uint32
+}
+
+func digestOf(message *brokerlink.Message) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(wire.AppendBytes(nil, message.Topic)), crc32.IEEETable, message.Payload)
 }
 
 func (s *session) receiptFor(packet uint16) (at int, found bool) {
@@ -58,8 +66,7 @@ func (s *session) receiptFor(packet uint16) (at int, found bool) {
 }
 
 // publishOnce saves a QoS 2 message's identifier in the step that routes it, so that a repeat is known on any host.
-func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event, wait time.Duration) {
-	r := receipt{e.Packet, crc32.Update(crc32.ChecksumIEEE(wire.AppendBytes(nil, message.Topic)), crc32.IEEETable, message.Payload)}
+func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event, r receipt, wait time.Duration) {
 	at, used := s.receiptFor(e.Packet)
 	code, marked := byte(brokerlink.Success), s.duplicate == e.Packet
 	switch s.duplicate = 0; {

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -24,13 +23,34 @@ func (b *Broker) at(steady time.Duration) view.Noted {
 	return moment
 }
 
-// noteLoss says from when a connection that has ended may have left a message unanswered. One that ended at its very
-// start may have left the repeats of the one before, which keep their date. So does one that ended as it carried them, since their answers may be lost too.
-func (b *Broker) noteLoss(s *session, from view.Noted) {
-	hasWorked := b.until(from)-b.until(cmp.Or(s.RepeatedAt, s.Since)) >= brokerlink.LateAge
-	if hasWorked || s.LostAt == (view.Noted{}) || b.until(from) < b.until(s.LostAt) {
-		s.LostAt = from
+// earlier passes over a moment that is not set.
+func (b *Broker) earlier(one, other view.Noted) view.Noted {
+	if one == (view.Noted{}) || other != (view.Noted{}) && b.until(other) < b.until(one) {
+		return other
 	}
+	return one
+}
+
+// noteLoss says from when a connection that has ended may have left a message unanswered. One that ended at its very
+// start may have left the repeats of the one before, which keep their date.
+func (b *Broker) noteLoss(s *session, from view.Noted) {
+	if b.until(from)-b.until(s.Since) >= brokerlink.LateAge {
+		b.settleEarlier(s)
+	}
+	s.LostAt = b.earlier(s.LostAt, from)
+}
+
+// settleEarlier follows a sign that the latest connection got past its start. Repeats come first,
+// so if it has carried none, its client has heard every answer of the connections before it.
+func (b *Broker) settleEarlier(s *session) {
+	if s.LostAt == (view.Noted{}) {
+		return
+	}
+	if s.LostAt = (view.Noted{}); !s.Repeated {
+		s.RepeatsFrom = view.Noted{}
+		b.dropTrail(s)
+	}
+	b.touchTerms(s)
 }
 
 // lossOf is that moment for a connection whose listener the broker still has.
@@ -65,15 +85,6 @@ func (b *Broker) lastSpoke(s *session) view.Noted {
 	return s.Since
 }
 
-// noteSpoke follows a new message above QoS 0. It costs a lasting session at most one write a second.
-func (b *Broker) noteSpoke(s *session) {
-	if at := b.at(b.facts.Now - b.heardAfter); s.Expiry > 0 && b.until(at)-b.until(b.lastSpoke(s)) >= brokerlink.LateAge {
-		if s.spokeAt = at; b.datesRepeats() {
-			b.touch(s)
-		}
-	}
-}
-
 // recallLoss follows the loading of a session. Before RepeatsSince only the last leader's memory had that moment,
 // and the log has only the start of the connection, which bounds it if that was the first.
 func (b *Broker) recallLoss(s *session) {
@@ -83,32 +94,58 @@ func (b *Broker) recallLoss(s *session) {
 	if s.LostAt = s.Came.At; !s.Newcomer || s.LostAt == (view.Noted{}) {
 		s.LostAt = b.at(b.facts.Now - untimedAge)
 	}
-	s.LostAt.At -= int64(s.Came.Doubt)
+	if s.LostAt.At -= int64(s.Came.Doubt); !s.Newcomer {
+		s.RepeatsFrom, s.Repeated = s.LostAt, true
+	}
 }
 
 // storeLosses follows the rise to RepeatsSince.
 func (b *Broker) storeLosses() {
 	for _, l := range b.listeners {
-		for _, s := range l.inOrder(func(s *session) bool { return s.LostAt != view.Noted{} }) {
+		for _, s := range l.inOrder(func(s *session) bool { return s.LostAt != view.Noted{} || !s.trail.isEmpty() }) {
 			b.touchTerms(s)
 		}
 	}
 }
 
-// waitOfRepeat is the age of the message above QoS 0 that is in hand. Repeats come first, so a new one ends them.
-func (b *Broker) waitOfRepeat(s *session, packet uint16) time.Duration {
-	if s.duplicate != packet {
-		if b.noteSpoke(s); s.LostAt != (view.Noted{}) {
-			s.LostAt, s.RepeatedAt = view.Noted{}, view.Noted{}
-			b.touchTerms(s)
-		}
+// takeNew follows a message above QoS 0 that is no repeat, and so ends them.
+func (b *Broker) takeNew(s *session, r receipt) {
+	b.settleEarlier(s)
+	if s.RepeatsFrom = (view.Noted{}); s.Expiry > 0 { // It was set only together with LostAt, so the terms are stored.
+		s.spokeAt = b.at(b.facts.Now - b.heardAfter)
+		b.extendTrail(s, carried{r, s.spokeAt})
 	}
-	if s.LostAt == (view.Noted{}) {
+}
+
+// takeRepeat returns its date, which is not set if it was first sent on this connection and has not come before.
+func (b *Broker) takeRepeat(s *session, r receipt) (from view.Noted) {
+	last, later, used := b.searchTrail(s, r.packet)
+	switch {
+	case used && last.receipt == r:
+		from = last.from
+	case used && later == 0: // Its client has heard the answer to the last one, and only then sent this.
+		s.RepeatsFrom = view.Noted{}
+	}
+	if s.LostAt != (view.Noted{}) {
+		from = b.earlier(from, b.earlier(s.RepeatsFrom, s.LostAt))
+		s.RepeatsFrom, s.Repeated = from, true
+		b.touchTerms(s)
+	}
+	b.extendTrail(s, carried{r, b.earlier(from, b.at(b.facts.Now-b.heardAfter))})
+	return from
+}
+
+// waitOfRepeat is the age of the message above QoS 0 that is in hand.
+func (b *Broker) waitOfRepeat(s *session, r receipt) time.Duration {
+	if s.duplicate != r.packet {
+		b.takeNew(s, r)
 		return 0
 	}
-	s.RepeatedAt = b.now()
-	b.touchTerms(s)
-	earliest, sure := b.facts.View.Clock.Earliest(s.LostAt)
+	from := b.takeRepeat(s, r)
+	if from == (view.Noted{}) {
+		return 0
+	}
+	earliest, sure := b.facts.View.Clock.Earliest(from)
 	if !sure {
 		return untimedAge
 	}

@@ -152,9 +152,15 @@ func TestARepeatAfterAnElectionAtVersion5IsNoOlderThanItsLastConnection(t *testi
 }
 
 // repeatOnce has a connection send its last message again, which it then may or may not hear answered.
-func (c *conn) repeatOnce() {
-	c.send(brokerlink.Duplicate, 1, nil)
-	c.publish(message{Topic: "elsewhere", QoS: 1, Lifetime: 100}, "unlock")
+func (c *conn) repeatOnce() { c.repeat(1, "unlock") }
+
+func (c *conn) repeat(packet uint16, command string) {
+	c.send(brokerlink.Duplicate, packet, nil)
+	c.command(packet, command)
+}
+
+func (c *conn) command(packet uint16, text string) {
+	c.send(brokerlink.Publish, packet, (&message{Topic: "door", QoS: 1, Lifetime: 100, Payload: []byte(text)}).Encode())
 }
 
 func TestARepeatOfARepeatCountsFromItsFirstSending(t *testing.T) {
@@ -169,6 +175,99 @@ func TestARepeatOfARepeatCountsFromItsFirstSending(t *testing.T) {
 	phone.quit(0)
 	r.settle()
 	r.expectRepeat("door=unlock q0 for 70s")
+}
+
+// expectCommand has the phone repeat a command on a new connection.
+func (r *rig) expectCommand(packet uint16, command string, want ...string) {
+	r.t.Helper()
+	lock := r.client(hello{Client: "lock"}, filter{Text: "door"})
+	r.client(lasting("phone")).repeat(packet, command)
+	lock.expect(want...)
+}
+
+// repeatOnAOneWayLink repeats a command of 200 s ago. The phone then does this, and is heard for 2 s more.
+func repeatOnAOneWayLink(t *testing.T, then func(phone *conn)) *rig {
+	r := newRig(t)
+	r.client(lasting("phone")).quit(0)
+	r.settle()
+	r.wait(200 * time.Second)
+	phone := r.client(lasting("phone"))
+	phone.repeatOnce()
+	then(phone)
+	r.settle()
+	r.wait(2 * time.Second)
+	r.elect()
+	phone.quit(0)
+	r.settle()
+	return r
+}
+
+func TestARepeatWhoseAnswerIsLostOnAOneWayLinkKeepsItsAge(t *testing.T) {
+	repeatOnAOneWayLink(t, func(*conn) {}).expectRepeat()
+}
+
+func TestARepeatKeepsItsAgeThoughANewMessageHasFollowedIt(t *testing.T) {
+	repeatOnAOneWayLink(t, func(phone *conn) { phone.command(2, "ring") }).expectRepeat()
+}
+
+func TestARepeatThatWasLostBehindAnotherKeepsItsAge(t *testing.T) {
+	repeatOnAOneWayLink(t, func(*conn) {}).expectCommand(2, "open")
+}
+
+func TestACommandThatCanOnlyHaveFollowedOldRepeatsIsFresh(t *testing.T) {
+	const fresh = "door=open q0 for 100s"
+	repeatOnAOneWayLink(t, func(*conn) {}).expectCommand(1, "open", fresh)
+	repeatOnAOneWayLink(t, func(phone *conn) { phone.command(2, "ring") }).expectCommand(3, "open", fresh)
+}
+
+// sendOnAOneWayLink has the phone send a command, and 30 s later so many more.
+func sendOnAOneWayLink(t *testing.T, at version.Number, more int) *rig {
+	r := newRig(t)
+	r.facts.View.Version = at
+	phone := r.client(lasting("phone"))
+	for packet := range uint16(2000) { // These were answered, and fill the trail.
+		phone.command(5000+packet, "ring")
+	}
+	r.settle()
+	r.wait(time.Hour)
+	phone.command(1, "unlock")
+	r.settle()
+	r.wait(30 * time.Second)
+	for packet := range uint16(more) {
+		phone.command(2+packet, "ring")
+	}
+	phone.quit(0)
+	r.settle()
+	return r
+}
+
+func TestACommandWhoseFirstAnswerIsLostOnAOneWayLinkKeepsItsAge(t *testing.T) {
+	for _, more := range []int{0, 1, trailPage, brokerlink.MaxUnreleased - 1} {
+		sendOnAOneWayLink(t, 5, more).expectRepeat("door=unlock q0 for 70s")
+		r := sendOnAOneWayLink(t, version.Newest, more)
+		r.elect()
+		r.expectRepeat("door=unlock q0 for 70s")
+	}
+}
+
+func TestACommandIsNotTakenForAnEqualOneThatWasAnswered(t *testing.T) {
+	r := sendOnAOneWayLink(t, version.Newest, 0)
+	phone := r.client(lasting("phone"))
+	r.wait(time.Hour)
+	phone.quit(0)
+	r.expectRepeat("door=unlock q0 for 100s")
+}
+
+func TestATrailIsBoundedAndEndsWithItsSession(t *testing.T) {
+	r := sendOnAOneWayLink(t, version.Newest, 0)
+	if pages := len(r.saved[trailTable]); pages != trailPages {
+		t.Fatalf("the trail has %d pages", pages)
+	}
+	r.client(hello{Client: "phone", Clean: true})
+	r.wait(time.Second)
+	if pages := len(r.saved[trailTable]); pages > 0 {
+		t.Fatalf("%d pages are left", pages)
+	}
 }
 
 func TestARepeatAtVersion5MayBeFromBeforeItsLastConnection(t *testing.T) {

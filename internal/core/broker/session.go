@@ -48,8 +48,10 @@ type terms struct {
 	HeardAt view.Noted `json:"heard_at,omitzero"`
 	// LostAt is from when that connection may have left a message unanswered, for as long as the client may yet repeat one.
 	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
-	// RepeatedAt is when the latest connection last carried such a repeat, unless something new has followed.
-	RepeatedAt view.Noted `json:"repeated_at,omitzero" since:"6"`
+	// RepeatsFrom is the date of repeats that have begun to come, until something new shows that all of them have.
+	RepeatsFrom view.Noted `json:"repeats_from,omitzero" since:"6"`
+	// Repeated is set if the latest connection has carried one.
+	Repeated bool `json:"repeated,omitempty" since:"6"`
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`
 	// Grace is the least delay of its will, in seconds.
@@ -87,8 +89,9 @@ type progress struct {
 	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
 	dropped, unreported uint64
 	cause               string
-	// spokeAt is when the client last sent a new message above QoS 0, or up to a second before that.
+	// spokeAt is when the client last sent a new message above QoS 0.
 	spokeAt view.Noted
+	trail   trail
 }
 
 type session struct {
@@ -245,7 +248,7 @@ func (b *Broker) storeSession(s *session) {
 		if !s.deleted {
 			stored := s.terms
 			if !b.datesRepeats() {
-				stored.LostAt, stored.RepeatedAt = view.Noted{}, view.Noted{}
+				stored.LostAt, stored.RepeatsFrom, stored.Repeated = view.Noted{}, view.Noted{}, false
 			}
 			terms = wire.MustJSON(&stored)
 		}
@@ -265,8 +268,8 @@ func (p *progress) encode(data []byte, dated bool) []byte {
 	for _, g := range p.stragglers {
 		data = wire.AppendUints(data, uint64(g.packet), g.place)
 	}
-	if dated && p.spokeAt != (view.Noted{}) {
-		data = wire.AppendUints(wire.AppendInt(data, p.spokeAt.At), p.spokeAt.Epoch)
+	if dated && (p.spokeAt != view.Noted{} || !p.trail.isEmpty()) {
+		data = appendCarried(wire.AppendUints(wire.AppendInt(data, p.spokeAt.At), p.spokeAt.Epoch, p.trail.pages), p.trail.tail)
 	}
 	return data
 }
@@ -285,6 +288,9 @@ func (p *progress) decode(data []byte) error {
 	}
 	if r.More() {
 		p.spokeAt = view.Noted{At: r.Int(), Epoch: r.Uint()}
+	}
+	if r.More() {
+		p.trail = trail{pages: r.Uint(), tail: readCarried(&r)}
 	}
 	if len(p.stages) != p.flight.count {
 		r.Fail()

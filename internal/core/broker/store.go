@@ -29,7 +29,8 @@ const (
 	largeTable        = record.BrokerLarge     // by message: one that is too large to copy
 	usesTable         = record.BrokerTable(11) // by message: how many items and batches name it
 	departureTable    = record.BrokerTable(12) // by session: a departure, in JSON; since version 5
-	tableCount        = 13
+	trailTable        = record.BrokerTable(13) // by session and number: a page of its last messages; since version 6
+	tableCount        = 14
 )
 
 // Saved is the part of a ledger.Ledger that the broker reads.
