@@ -10,7 +10,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,14 +41,34 @@ func (k *cluster) show(ctx context.Context, p *page, status *api.Status) {
 		p.line("%s", change)
 	}
 	k.showLink(ctx, p, status)
-	p.line("From another terminal:")
+	p.line("From another terminal, in this folder:")
 	if victim := k.victim(status); victim != nil {
 		p.line("  kill -9 %d\t# lose %s, and watch the Body carry on", victim.PID, victim.Name)
 	}
-	p.line("  %s status --dir %s", shellWord(os.Args[0]), shellWord(k.host(status.Host).Dir))
+	p.line("  %s status --dir %s", ownCommand(), shellWord(k.host(status.Host).Dir))
 	k.showBroker(ctx, p, status)
 	p.line("Ctrl-C stops all the hosts; run this again to resume.\n")
 }
+
+// ownCommand is what the user types to start this program again from the same folder.
+func ownCommand() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return commandFor(os.Args[0], info)
+	}
+	return shellWord(os.Args[0])
+}
+
+func commandFor(binary string, info *debug.BuildInfo) string {
+	if pkg, inModule := strings.CutPrefix(info.Path, info.Main.Path); inModule && builtByGoRun(binary) {
+		if _, err := os.Stat("." + pkg); err == nil {
+			return "go run " + shellWord("."+pkg)
+		}
+	}
+	return shellWord(binary)
+}
+
+// builtByGoRun reports whether a binary lies where the go command deletes it.
+func builtByGoRun(binary string) bool { return strings.Contains(binary, "/go-build") }
 
 // showBroker gives the user "up" a new password, and suggests clients at hosts that the suggested kill spares.
 func (k *cluster) showBroker(ctx context.Context, p *page, status *api.Status) {
@@ -103,7 +125,7 @@ func (k *cluster) narrate(ctx context.Context, last *api.Status, demo bool) erro
 		tellers.Go(func() {
 			select {
 			case <-host.exited:
-				fmt.Fprintf(stdout, "* %s (pid %d) has stopped. Bring it back with: %s run --dir %s\n", host.Name, host.PID, shellWord(os.Args[0]), shellWord(host.Dir))
+				fmt.Fprintf(stdout, "* %s (pid %d) has stopped. Bring it back with: %s run --dir %s\n", host.Name, host.PID, ownCommand(), shellWord(host.Dir))
 			case <-ctx.Done():
 			}
 		})

@@ -140,7 +140,7 @@ func (a *app) installService(ctx context.Context, s daemon, unit string) error {
 	switch {
 	case runtime.GOOS != "linux":
 		return fmt.Errorf("this system has no systemd; have its own service manager start `bodyline %s`", s.command)
-	case strings.Contains(binary, "/go-build"):
+	case builtByGoRun(binary):
 		return errors.New("`go run` deletes its binary when it ends; install bodyline first")
 	case absent != nil && s.running() && s.System:
 		return errors.New("this host is already running; stop it, or run `bodyline service remove` without sudo if it is your own service")

@@ -32,6 +32,9 @@ func showStops(p *page, s *api.Status) {
 			heading = ""
 		}
 	}
+	if s.Address == nil && slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return m.Stops != nil && m.Stops.MQTT }) {
+		p.line("`bodyline set address` gives MQTT devices one address that follows a live host.")
+	}
 }
 
 func stopsInWords(stops *api.Stops) (lines []string) {
