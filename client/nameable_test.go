@@ -9,11 +9,14 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const module = "github.com/hearthnet/bodyline/"
 
 func TestACallerCanNameEveryTypeThatTheClientTakesOrReturns(t *testing.T) {
+	testkit.Long(t)
 	public := compiled(t, module+"client", module+"api", module+"component")
 	named := map[types.Type]bool{}
 	for _, p := range public {

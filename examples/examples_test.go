@@ -14,6 +14,7 @@ import (
 )
 
 func TestEveryExampleIsTidyAndPassesItsCases(t *testing.T) {
+	testkit.Long(t)
 	paths, _ := filepath.Glob("*/program.hcl")
 	if len(paths) == 0 {
 		t.Fatal("no examples found")

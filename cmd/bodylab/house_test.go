@@ -23,6 +23,7 @@ func runHouse(t *testing.T, flags string) (report house.Report) {
 }
 
 func TestAHouseOfEveryShapeGetsItsAnswers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	report := runHouse(t, "--duration 1s --shapes "+strings.Join(house.Shapes(), ","))
 	if s := report.Steady; s.Inputs == 0 || s.P99 == 0 || s.TimerP50 == 0 || report.Syncs == 0 {
@@ -40,6 +41,7 @@ func TestAHouseGetsItsAnswersThroughStallsADeployAndARefill(t *testing.T) {
 }
 
 func TestAHouseCatchesAWrongAnswer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	drawn, err := house.Draw(1, 20, []string{"energy"})
 	if err != nil {

@@ -84,6 +84,7 @@ func TestChaos(t *testing.T) {
 }
 
 func TestAttach(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	cluster := &hosts.Cluster{Binary: binary, Dir: t.TempDir()}
 	defer cluster.Close()

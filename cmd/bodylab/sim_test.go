@@ -3,9 +3,12 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestSim(t *testing.T) {
+	testkit.Long(t)
 	for line, want := range map[string]struct {
 		status int
 		text   string

@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/history-drops-for-room.md#why-the-rule-must-stop-too
 func TestARuleBesideAFullHistoryMissesNoSavedValueAndGoesOnWithRoom(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := withShare(t, 1, strings.ReplaceAll(`input "in" { type = string }; history "past" {; from = in; keep = "1d"; quota = "16MiB"; }
 filter "rule" {; from = in; when = value == "smoke"; }; output "siren" { from = rule }`, ";", "\n"))

@@ -81,6 +81,7 @@ func awaitRoom(a *Device, component string) {
 }
 
 func TestAStateOfMostOfAShareOfDiskCanBeReplaced(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := withShare(t, 4, "input \"in\" { type = int }\nfold \"f\" {\nfrom = in\nstart = [0]\nnext = range(value)\nemit = value\n}\noutput \"out\" { from = f }")
 	for _, count := range []string{"720000", "720001"} {
@@ -127,6 +128,7 @@ func TestTheBrokersQueuesStayWithinAShareOfDisk(t *testing.T) {
 }
 
 func TestADeviceReachesTheProgramOfABodyThatIsPastALoweredShareOfDisk(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	h.Deploy(strings.ReplaceAll(`input "in" { type = string }; history "past" {; from = in; keep = "1d"; }

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")

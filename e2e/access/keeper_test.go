@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // byTokenOf returns the flags that ask one host with an owner's token from another, or from itself.
@@ -17,6 +18,7 @@ func byTokenOf(t *testing.T, issuer, asked *Device) []string {
 }
 
 func TestTheTokenThatRemovedADeviceCanKeepItsInvitees(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")
@@ -31,6 +33,7 @@ func TestTheTokenThatRemovedADeviceCanKeepItsInvitees(t *testing.T) {
 }
 
 func TestKeepDoesNotLockOutItsCaller(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	nas := NewDevice(t, "nas").Join(pi, "storage")
@@ -46,6 +49,7 @@ func TestKeepDoesNotLockOutItsCaller(t *testing.T) {
 }
 
 func TestAConfirmedRemoteHolderLeavesKeepingToTheMembers(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.HomeWithRemote()
 	token := Fetch[api.Token](t, "token", "issue", "last", "--role", "owner", "--dir", e.Dir("oak"))

@@ -14,6 +14,7 @@ import (
 
 // See journal/bugs/members-outlive-their-inviter.md.
 func TestAnUnconfirmedMemberRunsNoComponent(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")
@@ -37,6 +38,7 @@ func TestAnUnconfirmedMemberRunsNoComponent(t *testing.T) {
 }
 
 func TestUnconfirmedMembersRunTheProgramIfTheirDeciderDies(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	founder := NewDevice(t, "founder").Found("storage")
 	a, b := NewDevice(t, "a").Join(founder, "storage"), NewDevice(t, "b").Join(founder, "storage")

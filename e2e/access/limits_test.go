@@ -8,10 +8,12 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The command checks a program before it sends it, so these go to the host through the API.
 func TestAHostRefusesProgramsThatWouldEndIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	c, err := bodyline.Connect(bodyline.Options{Dir: dir})

@@ -14,6 +14,7 @@ import (
 )
 
 func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	founder := NewDevice(t, "founder").Found("storage")
 	own := NewDevice(t, "own").Join(founder, "storage")
@@ -41,6 +42,7 @@ func withAStrangersUser(t *testing.T) *BrokerHost {
 }
 
 func TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := withAStrangersUser(t)
 	suspended := func() bool {
@@ -59,6 +61,7 @@ func TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended(t *testing.T) {
 }
 
 func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := withAStrangersUser(t)
 	if code := NextPacket[*packets.Connack](DialWire(t, pi.Addr, As("guest", "key", ""))).ReasonCode; code != NotAuthorized {
@@ -71,6 +74,7 @@ func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
 }
 
 func TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	founder := NewDevice(t, "founder").Found("storage")
 	a, b := NewDevice(t, "a").Join(founder, "storage"), NewDevice(t, "b").Join(founder, "storage")

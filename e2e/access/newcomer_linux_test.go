@@ -38,6 +38,7 @@ func TestASharedHostThatOnlyDialsOutDiscoversALaterMember(t *testing.T) {
 }
 
 func TestATenantsWordDoesNotOpenTheUsualPortOfAPrivateAddress(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, b, c, body := withALaterMember(t, "--mdns=false")
 	a.Await("b to say that it may not dial", func(s bodyline.Status) bool {

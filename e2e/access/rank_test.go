@@ -6,9 +6,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAChoiceOfConfinementChangesNoBodysRank(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("new")
 	e.Found("old")

@@ -54,6 +54,7 @@ func TestAnUnusedLinkEndsWithItsNamesSignIn(t *testing.T) {
 }
 
 func TestASpentLinkGivesNoVisitAtAMemberWithoutACopy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	phone := NewDevice(t, "phone")

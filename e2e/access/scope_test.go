@@ -18,9 +18,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAConfinedTokenReachesOnlyWhatItNames(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "pi").Found("storage")
 	d.Deploy(TwoApps)

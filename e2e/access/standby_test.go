@@ -54,6 +54,7 @@ func TestAnUnconfirmedStandbyGetsNoNewValues(t *testing.T) {
 }
 
 func TestAnUnconfirmedHolderGivesWayToAConfirmedMember(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	board := NewDevice(t, "board").Join(pi, "storage")

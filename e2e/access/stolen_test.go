@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestRemovingAStolenDeviceEndsAllThatItIssued(t *testing.T) {
@@ -59,6 +60,7 @@ func TestTheTokensOfARetiredDeviceCanBeKept(t *testing.T) {
 }
 
 func TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // withAThiefsMember returns a founder, its laptop, and a member that the laptop has let in.
@@ -21,6 +22,7 @@ func withAThiefsMember(t *testing.T) (pi, laptop, stranger *Device) {
 
 // See journal/bugs/members-outlive-their-inviter.md.
 func TestAnUnconfirmedMemberHasNoRightsWhileAnyConfirmedOneRuns(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop, stranger := withAThiefsMember(t)
 	desk := NewDevice(t, "desk").Join(pi, "display", "--hold=false")
@@ -45,6 +47,7 @@ func TestAnUnconfirmedMemberHasNoRightsWhileAnyConfirmedOneRuns(t *testing.T) {
 }
 
 func TestARemovalByTheStolenDevicesOwnTokenSuspendsItsInviteesToo(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop, stranger := withAThiefsMember(t)
 	Start(t, "remove", "laptop", "--shrink", "--token", Issue(t, laptop.Dir, "owner").Token, "--addr", laptop.Listen) // The token may end before it is answered.
@@ -54,6 +57,7 @@ func TestARemovalByTheStolenDevicesOwnTokenSuspendsItsInviteesToo(t *testing.T) 
 }
 
 func TestAMemberThatKeepsItselfAfterItsDeciderHasGoneSuspendsNobody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	founder := NewDevice(t, "founder").Found("storage")
 	own := NewDevice(t, "own").Join(founder, "storage")

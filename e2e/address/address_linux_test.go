@@ -342,6 +342,7 @@ func TestALaterBodyHasAnAddressOnlyWithTheOperatorsLeave(t *testing.T) {
 }
 
 func TestAnotherHostAnswersForAnOwnerWithoutMulticast(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, func(m Machine) []string {
 		if m.Name == HostNames[0] {

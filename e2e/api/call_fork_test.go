@@ -57,6 +57,7 @@ output "news" {; from = [checked, later]; keep = "1h";}`
 }
 
 func TestARepeatedCallGetsItsFailureOnceAnEarlierProgramsCopyHasGone(t *testing.T) {
+	testkit.Long(t)
 	NeedCurl(t)
 	t.Parallel()
 	const source = `input "order" { type = { call = string, seats = int } }; input "other" { type = { call = string, seats = int } }

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/repeated-call-changes-outcome.md.
 func TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput(t *testing.T) {
+	testkit.Long(t)
 	NeedCurl(t)
 	t.Parallel()
 	const source = `input "order" { type = { call = string, seats = int } }
@@ -46,6 +48,7 @@ output "news" {; from = [%s]; keep = 1;}`
 }
 
 func TestARepeatedCallDoesNotGetASecondAnswerOnceItsFirstHasGone(t *testing.T) {
+	testkit.Long(t)
 	NeedCurl(t)
 	t.Parallel()
 	d := NewDevice(t, "pi").Found("storage")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/call-repeats-after-rename.md.
@@ -54,6 +55,7 @@ output "tickets" {
 }
 
 func TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	hook := HookAt(laptop)

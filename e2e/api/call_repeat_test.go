@@ -57,6 +57,7 @@ output "news" {
 
 // See journal/bugs/repeated-call-changes-outcome.md.
 func TestACallThatFailsAndIsThenAnsweredHasOneOutcome(t *testing.T) {
+	testkit.Long(t)
 	NeedCurl(t)
 	t.Parallel()
 	const source = `input "order" { type = { call = string, seats = int } }
@@ -170,6 +171,7 @@ func TestARepeatedCallGetsAnUnseenFailureAfterSeveralRenames(t *testing.T) {
 }
 
 func TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	callThroughRenames(t, 21, "5s", true)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const tickets = `
@@ -42,6 +43,7 @@ output "unkepts" { from = unkept }
 `
 
 func TestACallGivesItsAnswerOrItsError(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")
@@ -111,6 +113,7 @@ func TestCallsCountOnceWhileTheirHostIsKilled(t *testing.T) {
 }
 
 func TestCallsAtOnceAndTheirRepeatsEachGetTheirOwnResult(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")

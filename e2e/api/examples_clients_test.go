@@ -76,6 +76,7 @@ func TestTheJavaScriptClientMovesOnWithManyCallsAtOnce(t *testing.T) {
 }
 
 func TestTheExampleClientsChangeNoValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const record = `{"n":9007199254740993,"text":"\" 9007199254740993 \\","x":1e+300}`
 	for program := range ExampleClients {

@@ -6,10 +6,12 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/examples-leave-a-hole.md.
 func TestTheExampleClientsAccountForEveryValueOfARefusedList(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	Redeploy(t, dir, "input \"in\" { type = int }\noutput \"out\" { from = in }")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAWatcherThatReconnectsBeforeItsFirstValueAccountsForEveryValue(t *testing.T) {
@@ -70,6 +71,7 @@ func (d *deaf) Write(p []byte) (int, error) {
 }
 
 func TestAReportMovesOnFromAHostThatFallsSilentMidRequest(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Sums, "--hosts", "3")
 	var mu sync.Mutex

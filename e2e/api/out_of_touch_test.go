@@ -78,6 +78,7 @@ func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
 }
 
 func TestAMemberThatHasJustBeenCutOffDeniesNoNewToken(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := NewDevice(t, "pi").Found("storage"), LabDevice(t, "laptop", 0)
 	laptop.Join(pi, "display").AwaitUp("pi")

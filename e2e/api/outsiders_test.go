@@ -53,6 +53,7 @@ func TestTheExampleClientsOutliveTheirMember(t *testing.T) {
 }
 
 func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, plain := filepath.Join(t.TempDir(), "host"), VacantAddr(t)
 	Succeed(t, "init", "--dir", dir, "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
@@ -112,6 +113,7 @@ func TestWebhooksAndPagesFromElsewhere(t *testing.T) {
 }
 
 func TestABodyWhoseAddressesAllChangedResumesOnceOneHostIsTold(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Sums, "--hosts", "3")
 	home := k.Hosts[0].Dir

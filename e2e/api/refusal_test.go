@@ -52,6 +52,7 @@ func awaitPossibleLoss(d *Device, sayings ...string) {
 }
 
 func TestTheOwnerHearsOfWebhooksWithARevokedToken(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy(PassOn(1))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // takenName has a watcher see three values of screen, and then another output, with so many, take the name.
@@ -34,6 +35,7 @@ func TestAWatcherCannotResumePastAnOutputsEnd(t *testing.T) {
 }
 
 func TestAWatcherCannotResumeWithAnotherOutputsNumber(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, old := takenName(t, 5)
 	Expect(t, 1, "another stream", "", watchAfter(d, "3")...)

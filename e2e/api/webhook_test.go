@@ -42,6 +42,7 @@ func TestAWebhookIsServedToADeviceThatClosesItsHalfOfTheConnection(t *testing.T)
 }
 
 func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	hook, watcher := HookAt(laptop), Issue(t, laptop.Dir, "use")
@@ -70,6 +71,7 @@ func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T)
 }
 
 func TestWatchersLeaveRoomForWebhooks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy(PassOn(1))
@@ -96,6 +98,7 @@ func TestAMemberWithoutAMajorityDoesNotJudgeAWebhookByItsOldProgram(t *testing.T
 }
 
 func TestTheOwnerHearsOfARefusedWebhook(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy("input \"in\" { type = { wet = bool } }\noutput \"out\" { from = in }")
@@ -120,6 +123,7 @@ func TestTheOwnerHearsOfARefusedWebhook(t *testing.T) {
 }
 
 func TestRefusedWebhooksCannotFillABody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy(PassOn(1))
@@ -160,6 +164,7 @@ func TestAWebhookThatIsSentAgainWithItsKeyEntersOnce(t *testing.T) {
 }
 
 func TestWebhooksTakeWhatDevicesSendThroughALostHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	hosts := []*Device{pi, NewDevice(t, "nas").Join(pi, "storage"), NewDevice(t, "box").Join(pi, "storage")}

@@ -15,9 +15,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestNobodyConnectsToTheBrokerUntilTheOwnerSaysSo(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := BrokerHosts(t, 1)[0]
 	as := func(user, password string) *packets.Connect {
@@ -159,6 +161,7 @@ func TestVersion5PropertiesReachTheSubscriber(t *testing.T) {
 }
 
 func TestASilentDeviceGetsItsWillAndAnOrderlyOneDoesNot(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	watcher := ConnectWire(t, h.Addr, &packets.Connect{})
@@ -172,6 +175,7 @@ func TestASilentDeviceGetsItsWillAndAnOrderlyOneDoesNot(t *testing.T) {
 }
 
 func TestASubscriberThatReadsNothingHoldsUpNobodyAndItsDropsAreReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "set", "limit", "32MiB", "--dir", h.Dir)

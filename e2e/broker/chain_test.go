@@ -54,6 +54,7 @@ func fillChain(t *testing.T, limit string, times int, steps ...string) (*BrokerH
 
 // journal/bugs/broker-output-waits-for-itself.md
 func TestAChainThatOutgrowsTheCeilingWaitsAndLosesNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h, lamp := fillChain(t, "1MiB", 2, "ab", "bc", "cz")
 	raiseAtCeiling(t, h, false)

@@ -17,6 +17,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var schemes = []string{"mqtt", "mqtts", "ws", "wss"}
@@ -65,6 +66,7 @@ func dialDoor(t *testing.T, scheme, addr string, trust *tls.Config, origin strin
 }
 
 func TestOneCertificateIsGoodAtEveryDoorOfEveryHostAndDoorsAreRemembered(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	var doors [][]string
@@ -206,6 +208,7 @@ func TestTheBrokerShortensKeepAlivesAndTopics(t *testing.T) {
 }
 
 func TestARunningHostThatJoinsAgainServesMQTT(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	home, h := hosts[0], hosts[2]

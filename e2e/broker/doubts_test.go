@@ -9,6 +9,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-clients-with-quirks.md
@@ -31,6 +32,7 @@ func TestAQoS2MessageThatMayNotBeARepeatIsReported(t *testing.T) {
 
 // journal/bugs/broker-qos0-losses-unreported.md
 func TestDeliveriesAtQoS0ThatABrokenLinkNeverCarriedAreReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	source := ConnectWire(t, h.Addr, &packets.Connect{})

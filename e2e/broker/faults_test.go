@@ -98,6 +98,7 @@ func TestAPingIsAnsweredOnlyAfterWhatCameBeforeIt(t *testing.T) {
 }
 
 func TestARecoveryRepeatsNothingUnaskedAndSwallowsNoNewMessage(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	lock := ConnectWire(t, h.Addr, Lasting("lock"))

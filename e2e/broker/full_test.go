@@ -8,10 +8,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-drops-on-a-full-disk.md
 func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "panel.hcl", "input \"in\" { type = string }\nmqtt_out \"panel\" {\n from = in\n topic = \"panel\"\n needs = [\"display\"]\n}"))
@@ -45,6 +47,7 @@ func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
 
 // journal/bugs/broker-output-waits-for-itself.md
 func TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
@@ -77,6 +80,7 @@ func TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic(t *testing.T) {
 }
 
 func TestALoopThatDoublesItsMessagesThroughTheBrokerStops(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)

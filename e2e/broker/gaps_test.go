@@ -37,6 +37,7 @@ func TestAHastyMessageThatDiesWithItsHostIsListedAsAPossibleLoss(t *testing.T) {
 
 // journal/bugs/broker-replay-skips-replaced-topic.md
 func TestAnInputHearsOfARetainedTopicThatIsReplacedInAFullBody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	sensor := ConnectWire(t, h.Addr, &packets.Connect{})

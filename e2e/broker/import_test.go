@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -74,6 +75,7 @@ func rights(t *testing.T, addr string, connect *packets.Connect) (rights []strin
 }
 
 func TestAnImportedHomeHasTheRightsThatMosquittoGaveIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if _, err := exec.LookPath("mosquitto_passwd"); err != nil {
 		t.Skip("mosquitto is not installed")
@@ -126,6 +128,7 @@ func TestAnImportedHomeHasTheRightsThatMosquittoGaveIt(t *testing.T) {
 const argonLine = "lamp:$argon2id$v=19$m=65536,t=2,p=1$c29tZXNhbHQ$CTFhFdXPJO1aFaMaO6Mm5c8y7cJHAph8ArZWb2GRPPc\n"
 
 func TestNewRulesApplyToLiveConnectionsAndTheirQueues(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := BrokerHosts(t, 1)[0]
 	passwords := Write(t, "passwords", argonLine)
@@ -166,6 +169,7 @@ func TestNewRulesApplyToLiveConnectionsAndTheirQueues(t *testing.T) {
 }
 
 func TestMQTTUsersAreSuspendedWithWhoeverAddedThem(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	home := hosts[0]
@@ -213,6 +217,7 @@ func TestMQTTUsersAreSuspendedWithWhoeverAddedThem(t *testing.T) {
 }
 
 func TestAnInputThatMovesToTheOwnBrokerCountsNoCopy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	old, h := testbroker.Start(t), OpenBrokerHosts(t, 1)[0]
 	deploy := func(blocks string) {
@@ -251,6 +256,7 @@ func TestAnInputThatMovesToTheOwnBrokerCountsNoCopy(t *testing.T) {
 }
 
 func TestACopyReplacesNothingWakesNobodyAndOwnsUpToGaps(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	old, h := testbroker.Start(t, "max_queued_messages 1000"), OpenBrokerHosts(t, 1)[0]
 	const count = 3000

@@ -88,6 +88,7 @@ func TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs(t *testing.T) {
 }
 
 func TestAMessageThatWaitedInAHeldBodyKeepsItsAge(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lock.hcl", `mqtt_in "button" { topic = "button" }

@@ -9,10 +9,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-input-stays-deaf.md
 func TestClientsCannotUseUpTheProgramsSubscriptions(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	for full, levels := false, 190; !full; {
@@ -32,6 +34,7 @@ func TestClientsCannotUseUpTheProgramsSubscriptions(t *testing.T) {
 
 // journal/bugs/broker-queues-stop-inputs.md
 func TestQueuesThatFillTheBodyStopNoOtherInput(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "smoke.hcl", `input "smoke" { type = int }

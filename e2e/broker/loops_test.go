@@ -89,6 +89,7 @@ func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 }
 
 func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
@@ -256,6 +257,7 @@ func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
 // The readings wait in the input's inbox, so their answers come back behind them, as they do on a host that is slow.
 // See journal/bugs/slow-host-stalls-a-loop.md.
 func TestAnswersThatComeBackDoNotPileUpBehindTheirReadings(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	program := strings.Replace(answering("home", "home/lamp", 6), "payload = string", "payload = string\nneeds = [\"display\"]", 1)
 	const count = 200

@@ -17,6 +17,7 @@ import (
 
 // journal/bugs/broker-takeover-drops-last-words.md
 func TestAMessageThatASlowHostHoldsOutlastsItsClientsNextConnection(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	leader := AwaitWhole(t, hosts)
@@ -64,6 +65,7 @@ func TestAnOutputsBacklogWaitsForAConnectedSubscriber(t *testing.T) {
 
 // The output's host is away until its backlog has filled the Body. One subscriber then reads at once, and one only afterwards.
 func TestABacklogThatFillsTheBodyReachesEveryReaderAndWaitsForNone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "set", "limit", "8MiB", "--dir", h.Dir)

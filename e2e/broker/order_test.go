@@ -236,6 +236,7 @@ func TestAnotherSourceDoesNotWaitWithAnOutputsKin(t *testing.T) {
 }
 
 func TestAnOutputWaitsForAnOverdueTimerOnTheWayToAnother(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h, lamp, offer := withoutADisplay(t, `input "motion" { type = int }
 		debounce "still" {; from = motion; for = "300ms"; needs = ["display"];}

@@ -57,6 +57,7 @@ func TestMetricsShowWhoIsConnectedAndWhatWaits(t *testing.T) {
 }
 
 func TestTheDemosBrokerDoesWhatItSuggests(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	demo := Start(t, "up", "--dir", t.TempDir(), "--hosts", "3")
 	suggested := func(program string) (*WireClient, []string) {

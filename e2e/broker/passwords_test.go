@@ -82,6 +82,7 @@ func TestABackupHasOnlyStrongHashesAndEveryBrokerHostAQuickOne(t *testing.T) {
 
 // journal/bugs/stolen-broker-host-allows-guesses.md
 func TestAHostsFolderOpensNoQuickHash(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := BrokerHosts(t, 1)[0]
 	login := func() { ConnectWire(t, h.Addr, As("lamp", "glow", "")) }
@@ -102,6 +103,7 @@ func TestAHostsFolderOpensNoQuickHash(t *testing.T) {
 }
 
 func TestARestartedHostGetsItsQuickHashesFromAnother(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := BrokerHosts(t, 3)
 	Expect(t, 0, "Saved", "glow\n", "mqtt", "user", "lamp", "--dir", hosts[0].Dir)

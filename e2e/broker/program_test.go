@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const ownBroker = "../testdata/own_broker.hcl"
@@ -75,6 +76,7 @@ func TestAnInputCountsEachRetainedMessageOnceThroughEditsAndRestarts(t *testing.
 }
 
 func TestLargeAndBinaryMessagesPassThroughAProgram(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	leader := AwaitWhole(t, hosts)

@@ -165,6 +165,7 @@ func TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder(t *testing.T)
 
 // The switch was pressed last, but its values meet none of the sensors'.
 func TestALampDoesNotWaitForTheReplayOfAnInputThatItNeverMeets(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	sensors, lamp := ConnectWire(t, h.Addr, &packets.Connect{}), ConnectWire(t, h.Addr, &packets.Connect{})

@@ -6,10 +6,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // A service gives the same flags at every start, whatever has happened since it was installed.
 func TestFlagsThatStartedAHostStillDoWhenItsBodiesChange(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, door := range []string{"127.0.0.1:0", "elm=127.0.0.1:0"} {
 		t.Run(door, func(t *testing.T) {

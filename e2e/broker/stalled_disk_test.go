@@ -7,10 +7,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The leader still takes the lamp's hang-up, since it has yet to give up the lead. See journal/bugs/broker-stall-ends-clean-session.md.
 func TestAClientThatLeavesWhileTheBodyOwesItAnAnswerMissesNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := &BrokerHost{Device: LabDevice(t, "host", 0)}
 	Succeed(t, "init", "--dir", h.Dir, "--name", h.Name, "--listen", "127.0.0.1:0")

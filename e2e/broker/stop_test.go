@@ -11,10 +11,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/stopping-host-swallows-messages.md
 func TestAMessageWaitsForAClientWhoseHostIsHandingOver(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	other, stopping := hosts[0], hosts[2]

@@ -49,6 +49,7 @@ func dieAfterAnElection(t *testing.T, twiceASecond func(*WireClient)) {
 
 // journal/bugs/broker-user-edit-swallows-will.md
 func TestOnlyANewPasswordWithholdsAWillAndThatIsReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	setUser := func(password string, rules ...string) {

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestShowTakesAnyKey(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy("input \"in\" { type = string }\nfold \"f\" {\n from = in\n key = value\n start = 41\n next = state + 1\n}\noutput \"out\" { from = f }")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestMistakesChangeNothing(t *testing.T) {
@@ -59,6 +60,7 @@ func TestCheckAndFormat(t *testing.T) {
 }
 
 func TestANamedSenderIsNotToldThatOtherLinesAreSaved(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	send := func(lines string) string {
@@ -94,6 +96,7 @@ func TestANamedSenderIsNotToldThatOtherLinesAreSaved(t *testing.T) {
 }
 
 func TestSendAndReceive(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	Expect(t, 1, "it has numbers", "1\n", "send", "numbres", "--dir", dir)
@@ -142,6 +145,7 @@ func TestSendAndReceive(t *testing.T) {
 }
 
 func TestReportsAndSettings(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, host := Alone(t)
 	SendNumbers(t, dir, 1, 3)
@@ -202,6 +206,7 @@ func TestDeployAsksBeforeItDiscards(t *testing.T) {
 }
 
 func TestJoiningAndRemoval(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	one, _ := Alone(t)
 	two, three := filepath.Join(t.TempDir(), "two"), filepath.Join(t.TempDir(), "three")
@@ -235,6 +240,7 @@ func TestJoiningAndRemoval(t *testing.T) {
 }
 
 func TestTheLargestValuePassesAndALargerOneIsRefused(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	Succeed(t, "deploy", Write(t, "texts.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n"), "--dir", dir, "--yes")

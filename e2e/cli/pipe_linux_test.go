@@ -14,6 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // pipedRecv starts a recv, and returns the other end of the pipe that it prints to.
@@ -67,6 +68,7 @@ func TestWhatWasReadFromAClosedPipeDoesNotComeAgain(t *testing.T) {
 
 // A reader such as head takes all that a pipe holds, and uses only the first lines.
 func TestWhatAReaderTookButNeverUsedComesAgain(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const waiting = 20_000
 	dir, _ := Alone(t)
@@ -110,6 +112,7 @@ func TestACountedRecvIntoAPipeThatNobodyReadsTakesNothing(t *testing.T) {
 }
 
 func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const sent, read = 160_000, 155_000
 	dir, _ := Alone(t)
@@ -126,6 +129,7 @@ func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T)
 }
 
 func TestAConsumerGetsAgainWhatItsPipelineReadFarAhead(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const sent, used = 160_000, 100
 	dir, _ := Alone(t)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // systemctl and loginctl are stand-ins here, so no real service manager is touched.
@@ -145,6 +146,7 @@ func (l *logind) delay(signal string, left func()) {
 }
 
 func TestALaptopHandsOverBeforeItSleeps(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	logind := newLogind(t)
 	laptop := NewDevice(t, "laptop", "env", "DBUS_SYSTEM_BUS_ADDRESS="+logind.address).Found("storage,sensor,display", "--watch-sleep")
@@ -187,6 +189,7 @@ func TestAHostRunsWithoutLogind(t *testing.T) {
 }
 
 func TestAHolderLearnsFromLogindThatItsMachineReboots(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	logind := newLogind(t)
 	launcher, _ := Launchers.Load(pi.Dir)

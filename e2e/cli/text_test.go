@@ -7,9 +7,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestNoCommandPrintsWhatATerminalWouldObey(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const text, written, obeyed = "a\u009b2J\x7f\u202eb", `a\u009b2J\u007f\u202eb`, "\u009b\x7f\u202e"
 	dir, _ := Alone(t)

@@ -9,11 +9,13 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The server gets the mark of a sleeper from a battery that it then lacks, since an outage takes five minutes to earn it.
 // journal/bugs/dead-holder-passes-for-sleeper.md
 func TestADeadHolderNeedsAttentionAndASleepingOneDoesNot(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	pi := Mains(t, "pi").Found("storage")
 	Mains(t, "board").Join(pi, "storage")

@@ -15,6 +15,7 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const everything = "storage,sensor,display"
@@ -121,6 +122,7 @@ func (o *office) requireRecovery(key string, server, pi *Device) (heir *Device) 
 }
 
 func TestOneCodeGivesAHomeItsRelayItsHolderAndAKey(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	server, pi := pair(t)
 	code := o.code("maple 3")
@@ -156,6 +158,7 @@ func TestOneCodeGivesAHomeItsRelayItsHolderAndAKey(t *testing.T) {
 }
 
 func TestACodeThatIsRefusedChangesNothing(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	home, old := Mains(t, "coop").Found(everything), Mains(t, "old")
 	old.Impose("ceiling", 5)
@@ -191,6 +194,7 @@ func TestACodeThatIsRefusedChangesNothing(t *testing.T) {
 }
 
 func TestACodeMakesTheCoopNothingButItsOwnBodysRemoteHolder(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	oak, elm := Mains(t, "oak").Found(everything), Mains(t, "elm").Found(everything)
 	o.enrol("oak", oak)
@@ -224,6 +228,7 @@ func TestACodeMakesTheCoopNothingButItsOwnBodysRemoteHolder(t *testing.T) {
 }
 
 func TestAnEnrolmentThatIsInterruptedCanBeRepeated(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	server, pi := pair(t)
 	command, key := enrolling(server, o.code("oak"))
@@ -264,6 +269,7 @@ func TestAnEnrolmentThatIsInterruptedCanBeRepeated(t *testing.T) {
 }
 
 func TestTheOperatorSeesWhomToVisitAndHelpsThoseWhoAsk(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	oak, oakPi := pair(t)
 	elm, elmPi := pair(t)
@@ -307,6 +313,7 @@ func TestTheOperatorSeesWhomToVisitAndHelpsThoseWhoAsk(t *testing.T) {
 }
 
 func TestAnOutageThatIsKnownToHaveLostNothingHoldsUpNoRollout(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	server, door := Mains(t, "server").Found(everything), VacantAddr(t)
 	pi := Mains(t, "pi").Join(server, everything, "--mqtt", door)
@@ -326,6 +333,7 @@ func TestAnOutageThatIsKnownToHaveLostNothingHoldsUpNoRollout(t *testing.T) {
 }
 
 func TestTheCoopSaysWhenItHasNoCopyOfAHome(t *testing.T) {
+	testkit.Long(t)
 	o := newOffice(t)
 	pi := NewDevice(t, "pi").Found("storage")
 	command, _ := enrolling(pi, o.code("elm"))

@@ -10,6 +10,7 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const askHousehold = "bodyline coop agree"
@@ -32,6 +33,7 @@ func runs(e *Coop, home, name string) {
 }
 
 func TestARolloutLeavesAHouseholdsProgramUntilItAgrees(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple")
 	e.Found("oak")
@@ -62,6 +64,7 @@ func TestARolloutLeavesAHouseholdsProgramUntilItAgrees(t *testing.T) {
 }
 
 func TestARolloutLeavesAProgramThatIsEditedDuringIt(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple")
 	e.Found("oak")
@@ -101,6 +104,7 @@ func TestADeployIsRefusedIfAnotherProgramHasComeSinceTheLook(t *testing.T) {
 }
 
 func TestAnOperatorAdoptsOnlyTheTextThatItGives(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple")
 	e.Found("oak")

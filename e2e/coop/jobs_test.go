@@ -19,6 +19,7 @@ import (
 )
 
 func TestAScrapeKeepsWhatWasAddedMeanwhile(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple")
 	exporter := Start(t, "coop", "metrics", "--operator", e.Dir("operator"), "--listen", "127.0.0.1:0", "--json")
@@ -65,6 +66,7 @@ func TestARevocationFailsUntilEveryBodyIsChecked(t *testing.T) {
 }
 
 func TestARolloutStaysStoppedForABodyThatFellSilent(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple", "sensor", "display")
 	e.Found("oak", "sensor", "display")
@@ -76,6 +78,7 @@ func TestARolloutStaysStoppedForABodyThatFellSilent(t *testing.T) {
 }
 
 func TestABodyIsFoundAfterAllItsMembersHaveChanged(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("old")
 	e.Run("new")
@@ -128,6 +131,7 @@ func TestReplacingTheOnlyHost(t *testing.T) {
 }
 
 func TestAnOfferThatTheOldHostRefusedIsNotPassedOn(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("home")
 	e.Run("old")
@@ -166,6 +170,7 @@ func TestAReplacementKeepsEachBodysRank(t *testing.T) {
 }
 
 func TestAReplacementLeavesAsManyMembersAsItFound(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("home")
 	e.Run("old")
@@ -224,6 +229,7 @@ func TestARolloutLeavesOutABodyThatIsNoLongerSelected(t *testing.T) {
 }
 
 func TestAHostWithAFullDiskReplacesNone(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple")
 	for _, name := range []string{"oak", "elm", "ash"} {

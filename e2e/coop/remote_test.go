@@ -6,9 +6,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestTheOperatorKeepsAndRevokesARemoteHolder(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.HomeWithRemote()
 	e.Coop(0, "", "keep", "nas")
@@ -19,6 +21,7 @@ func TestTheOperatorKeepsAndRevokesARemoteHolder(t *testing.T) {
 }
 
 func TestAReplacementKeepsTheThreeCopiesOfAHomeWithARemoteHolder(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.HomeWithRemote()
 	Start(t, "run", "--dir", e.Dir("new"), "--listen", "127.0.0.1:0", "--hold=false", "--json", "--tethered").Line()
@@ -31,6 +34,7 @@ func TestAReplacementKeepsTheThreeCopiesOfAHomeWithARemoteHolder(t *testing.T) {
 }
 
 func TestAResumedRolloutSoaksTheWaveThatWasInterrupted(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple", "sensor", "display")
 	e.Found("oak", "sensor", "display")

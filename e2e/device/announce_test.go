@@ -35,6 +35,7 @@ func TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt(t *testing.T) {
 
 // See journal/bugs/restore-leaves-announced-value-wrong.md.
 func TestARecoveredBodyAnnouncesItsOwnValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	outside := OpenBrokerHosts(t, 1)[0]
 	dir, host := Alone(t)
@@ -61,6 +62,7 @@ func TestARecoveredBodyAnnouncesItsOwnValue(t *testing.T) {
 
 // See journal/bugs/announced-value-outlives-its-type.md.
 func TestAnAnnouncedValueFollowsAChangeOfItsType(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	variable := func(lines string) string { return `variable "v" {; announce = true; ` + lines + ";}" }
 	output := func(of string) string {
@@ -90,6 +92,7 @@ func TestAnAnnouncedValueFollowsAChangeOfItsType(t *testing.T) {
 
 // See journal/bugs/announced-value-absent-after-rename.md.
 func TestAnEntityGoesWithItsAnnounce(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	host := OpenBrokerHosts(t, 1)[0]
 	deploy := func(announce bool) {
@@ -110,6 +113,7 @@ func TestAnEntityGoesWithItsAnnounce(t *testing.T) {
 
 // See journal/bugs/broker-restart-erases-announcement.md.
 func TestAnnounceRefusesABrokerThatGivesALoginOneConnection(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	addr, reservation, err := lab.ReserveAddr()
 	Must(t, err)

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAStopDuringTheWaitForAQuietJobLeavesNoDoubt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, folder := NewDevice(t, "pi").Found("storage,exec"), t.TempDir()
 	const script = `echo 4711; (while kill -0 $$; do sleep 0.1; done; mkdir "$0/exited"; while [ -d "$0" ]; do sleep 0.1; done) &`

@@ -9,12 +9,14 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 // One Body announces a variable. What discover prints for it then sets that variable, as Home Assistant would.
 func TestAnAnnouncedVariableIsDiscoveredAndSetAfterItsHostIsLost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	const house = "name = \"house\"\nvariable \"away\" {\n start = false\n announce = true\n}\noutput \"out\" { from = away }\n"
@@ -37,6 +39,7 @@ func TestAnAnnouncedVariableIsDiscoveredAndSetAfterItsHostIsLost(t *testing.T) {
 }
 
 func TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	host, other := OpenBrokerHosts(t, 1)[0], OpenBrokerHosts(t, 1)[0]
 	deploy := func(name, announce string, flags ...string) {
@@ -68,6 +71,7 @@ func TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker(t *testing.T) {
 }
 
 func TestDiscoverReachesABrokerAsABlockDoes(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	own := rig.Certify(t, nil, "shed")
 	addr, reservation, err := lab.ReserveAddr()

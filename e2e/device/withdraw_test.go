@@ -41,6 +41,7 @@ func expectQuestion(t *testing.T, dir, program, saying string) {
 }
 
 func TestADeployAsksBeforeItLeavesAnEntityBehind(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	host := OpenBrokerHosts(t, 1)[0]
 	url := "mqtt://" + host.Addr
@@ -120,6 +121,7 @@ func TestABlockThatIsNotAnnouncedNeedsNoBroker(t *testing.T) {
 }
 
 func TestWithdrawingAVariableFromAnOutsideBrokerAsksNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	pi := NewDevice(t, "pi").Found("storage")

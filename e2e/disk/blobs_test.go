@@ -62,6 +62,7 @@ func carryOnWithFrames(t *testing.T, root string) {
 }
 
 func TestBlobsOutlastDamageBackupsAndRecovery(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	remarks := strings.Repeat("# "+strings.Repeat("remark ", 15)+"\n", 4000)
 	k := Up(t, t.TempDir(), Write(t, "frames.hcl", Frames+remarks))
@@ -109,6 +110,7 @@ func TestBlobsOutlastDamageBackupsAndRecovery(t *testing.T) {
 }
 
 func TestALargeResultAndALargePresentValueAreBlobs(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	page := strings.Repeat("p", 900_000)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, page) }))

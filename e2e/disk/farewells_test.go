@@ -5,10 +5,12 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/second-farewell-spoils-first.md
 func TestAKeeperHoldsTheFarewellsOfBothOthers(t *testing.T) {
+	testkit.Long(t)
 	server, pi, laptop := Nightfall(t)
 	laptop.Run()
 	pi.Await("the morning", func(s bodyline.Status) bool { return s.Settled && s.Members[2].Up && s.Survives == 1 })

@@ -55,6 +55,7 @@ func TestACopySavesNothingThatItsOriginalCouldLose(t *testing.T) {
 }
 
 func TestACopyIsRefilledOnceTheAbsentHolderIsBack(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	c.Host.Stop()
 	copied := runCopy(t, b, false)

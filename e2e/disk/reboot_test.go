@@ -22,6 +22,7 @@ func TestRestartedProcessesWaitForNobody(t *testing.T) {
 }
 
 func TestAWaitForAHolderWhoseStoreIsBrokenNamesItsEnd(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	KillTogether(a, b, c)
 	lock := filepath.Join(c.Dir, "data", "lock")
@@ -95,6 +96,7 @@ func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
 }
 
 func TestATokenVouchesWithoutWaitingForALeaderThatCannotCome(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	owner := Issue(t, b.Dir, "owner")
 	KillTogether(a, c)
@@ -127,6 +129,7 @@ func TestTheOwnerChoosesWhomARebootWaitsFor(t *testing.T) {
 
 // A container's start script does this, and each start of a container has an empty /dev/shm.
 func TestABodyResumesAfterChown(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	for _, d := range []*Device{a, b, c} {
 		d.Host.Stop()

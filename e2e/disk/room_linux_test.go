@@ -132,6 +132,7 @@ func TestABackupNeedsNoRoomForACheckpoint(t *testing.T) {
 }
 
 func TestABackupSucceedsOnADiskThatHasOnlyJustFilled(t *testing.T) {
+	testkit.Long(t)
 	backUpFromAFullDisk(t, func(*Device) {})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // sendUntilRefused offers values of 100 kB one by one, and returns the refusal.
@@ -25,6 +26,7 @@ func sendUntilRefused(t *testing.T, d *Device, most int, after func()) string {
 }
 
 func TestValuesInDoubtCountTowardTheLimit(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }))
 	defer server.Close()
@@ -45,6 +47,7 @@ func TestValuesInDoubtCountTowardTheLimit(t *testing.T) {
 }
 
 func TestAShareHoldsWhileItsHostIsAway(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	NewDevice(t, "b").Join(a, "storage")
@@ -61,6 +64,7 @@ func TestAShareHoldsWhileItsHostIsAway(t *testing.T) {
 }
 
 func TestAProgramMustFitAHoldersShare(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	a.Do("allow", "disk", "1MiB")

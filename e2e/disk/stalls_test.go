@@ -28,6 +28,7 @@ func randomLine(size int) string {
 }
 
 func TestAStalledBackupDoesNotKeepTheStoreFromReopening(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := LabDevice(t, "pi", 0).Found("storage")
 	pi.Deploy(PassOnText)

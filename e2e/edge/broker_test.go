@@ -23,6 +23,7 @@ mqtt_out "lamp" {
 }`
 
 func TestACommandThatWaitedForTheBrokerWaitsForItsDeviceToo(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	h := up(t, 1, lampOutput, broker.URL, "")

@@ -159,6 +159,7 @@ func TestABusyEffectKeepsOrderAndAnswersThroughEditsMovesAndRestarts(t *testing.
 }
 
 func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	churnTopics(t, false, `"home/meter"`, `"home/meter", "hall/+"`, `"shed/door", "home/meter"`, `"garden/#", "home/meter"`)
 }

@@ -135,6 +135,7 @@ func TestAnActionThatALaterOneMayHaveOvertakenIsReported(t *testing.T) {
 }
 
 func TestALateAnswerIsReportedWithTheValueThatAskedForIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	url, requests := receiver(t)
 	h := up(t, 3, strings.Replace(caller, "http", "request", 1), url, `method = "POST"`)
@@ -150,6 +151,7 @@ func TestALateAnswerIsReportedWithTheValueThatAskedForIt(t *testing.T) {
 }
 
 func TestRepeatableEffectIsRetriedWithItsToken(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	url, requests := receiver(t)
 	h := up(t, 3, caller, url, "repeatable = true")
@@ -163,6 +165,7 @@ func TestRepeatableEffectIsRetriedWithItsToken(t *testing.T) {
 }
 
 func TestStoppedHostHandsItsEffectOverWithoutDoubts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	url, requests := receiver(t)
 	h := up(t, 3, caller, url, "")
@@ -178,6 +181,7 @@ func TestStoppedHostHandsItsEffectOverWithoutDoubts(t *testing.T) {
 }
 
 func TestEffectRunsWhereItsSecretIs(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const secret = "correct-horse"
 	url, requests := receiver(t)
@@ -194,6 +198,7 @@ func TestEffectRunsWhereItsSecretIs(t *testing.T) {
 }
 
 func TestFileEffectFollowsTheFoldersThatExist(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := up(t, 3, `
 input "in" { type = int }

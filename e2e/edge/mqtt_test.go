@@ -28,6 +28,7 @@ func (h *home) outage(meanwhile func()) {
 }
 
 func TestEditsBringNoMessageTwiceOrFromMeanwhile(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	program := func(topics string) string {
@@ -62,6 +63,7 @@ func TestEditsBringNoMessageTwiceOrFromMeanwhile(t *testing.T) {
 }
 
 func TestAnOutageShowsWhatChangedAndWhatWasDropped(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "max_queued_messages 100")
 	h := up(t, 3, subscriber+`
@@ -96,6 +98,7 @@ output "state" { from = door }`, broker.URL)
 }
 
 func TestARetainedOffOutlastsAFrozenBroker(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	h := up(t, 3, `
@@ -119,6 +122,7 @@ mqtt_out "boiler" {
 }
 
 func TestWhatMQTTHidesIsReportedOrRefused(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	acl := filepath.Join(t.TempDir(), "acl")
 	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // without $SYS, nothing shows that it is Mosquitto

@@ -35,6 +35,7 @@ output "out" { from = meter }`)
 }
 
 func TestAFlakySensorStaysAndADeadOneIsRefused(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	count := filepath.Join(t.TempDir(), "count")
 	h := up(t, 1, `
@@ -106,6 +107,7 @@ output "out" { from = meter }`)
 }
 
 func TestACommandAndItsChildrenDieWithTheirHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, child := range map[string]string{"in its group": "sleep 50", "in another": "timeout 50 env -i sleep 50", "in another session": "setsid sleep 50"} {
 		t.Run(name, func(t *testing.T) {
@@ -169,6 +171,7 @@ file "diary" {
 }
 
 func TestAnAnswerIsAsOldAsTheValueThatAskedForIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := up(t, 1, `
 input "in" { type = int }

@@ -92,6 +92,7 @@ func (h *home) listen(broker *testbroker.Broker, topic, payload, want string) {
 }
 
 func TestWhatDevicesSend(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	devices := []struct{ attributes, payload, emits string }{
@@ -131,6 +132,7 @@ mqtt_in "button" {
 output "out" { from = button }`
 
 func TestMQTTInputMovesWithoutLosingOrRepeating(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	h := up(t, 3, subscriber, broker.URL)

@@ -75,6 +75,7 @@ func TestALaptopJoinsALoneServerOnlyWithTheOwnersChoice(t *testing.T) {
 }
 
 func TestOnlyAJoinThatWouldSeatOrAwaitASleeperAsks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := Mains(t, "server").Found("storage")
 	Succeed(t, joining(Portable(t, "reader"), server.Invite(), "storage", "--hold=false")...)

@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Kubernetes keeps the addresses of its services on one device, which is usually down.
 func TestAnInviteHasTheRealAddressOfAMachineWithManyOthers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, state := range []string{"down", "up"} {
 		lan := NewLAN(t)

@@ -55,6 +55,7 @@ func TestStandInsMakeWayForBetterMembers(t *testing.T) {
 }
 
 func TestAHostDeclinesAndStatusSaysWhatThatCosts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage")
 	NewDevice(t, "laptop").Join(server, "display")
@@ -124,6 +125,7 @@ func TestAShrinkDoesNotWaitForAMemberThatIsOff(t *testing.T) {
 }
 
 func TestAShrinkEndsAnEarlierRemovalsWaitForAnHeir(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	NewDevice(t, "b").Join(a, "storage")

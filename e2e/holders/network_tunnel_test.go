@@ -10,6 +10,7 @@ import (
 )
 
 func TestHoldersThatOnlyDialOutElectThroughAMemberWithoutAReplica(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hub := NewDevice(t, "hub").Found("sensor,display")
 	holders := map[string]*Device{}

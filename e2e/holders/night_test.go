@@ -13,6 +13,7 @@ import (
 )
 
 func TestACleanRebootAtNightWaitsForNobody(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	for i, d := range []*Device{pi, server, pi} {
 		d.ShutDown()
@@ -23,6 +24,7 @@ func TestACleanRebootAtNightWaitsForNobody(t *testing.T) {
 }
 
 func TestALossOrAPowerCutAtNightWaitsForTheLaptop(t *testing.T) {
+	testkit.Long(t)
 	server, pi, laptop := Nightfall(t)
 	KillTogether(server, pi)
 	server.Reboot()
@@ -65,6 +67,7 @@ func TestAThirdHostThatStaysOnOutlivesTheWholeNight(t *testing.T) {
 }
 
 func TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	laptop1 := Portable(t, "laptop1").Found("storage,sensor,display")
 	laptop1.Do("deploy", Sums)

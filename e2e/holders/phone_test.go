@@ -7,10 +7,12 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The phone has the older replica, so it would be first to stand. The tablet could not reach it.
 func TestAMemberThatOnlyDialsOutHoldsAndDisplaysButLeavesTheLead(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage")
 	phone := DialOnly(t, "phone").Join(server, "storage,display")

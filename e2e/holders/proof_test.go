@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // papers are what a device's folder holds of its one Body.
@@ -55,6 +56,7 @@ func (p papers) prove(t *testing.T, at papers, proof []byte) bool {
 }
 
 func TestASleeperBelievesOnlyAMemberThatJoinedWhileItWasAway(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	founder := NewDevice(t, "founder").Found("storage")
 	sleeping := NewDevice(t, "sleeper").Join(founder, "")

@@ -6,9 +6,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAJoinerThatDeclinesDoesNotCountForARemoval(t *testing.T) {
+	testkit.Long(t)
 	a, _, c := HoldersWithSums(t)
 	c.Kill()
 	board := NewDevice(t, "board")
@@ -17,6 +19,7 @@ func TestAJoinerThatDeclinesDoesNotCountForARemoval(t *testing.T) {
 }
 
 func TestASleeperAcceptsAHostThatWasRemovedAndJoinedAgain(t *testing.T) {
+	testkit.Long(t)
 	a, sleeper, x := HoldersWithSums(t)
 	b := NewDevice(t, "b2").Join(a, "storage")
 	a.Do("remove", x.Name)

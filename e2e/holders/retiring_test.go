@@ -19,6 +19,7 @@ import (
 )
 
 func TestARetiringHolderWorksAndInvitesWhileNobodyElseCan(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	a.Deploy(PassOn(1))
@@ -41,6 +42,7 @@ func someoneRetires(s bodyline.Status) bool {
 }
 
 func TestAHostThatIsRemovedDoesNotSayThatItsCallerWas(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	old := NewDevice(t, "old").Join(pi, "display", "--hold=false")
@@ -217,6 +219,7 @@ func rotLog(t *testing.T, d *Device, text string) {
 }
 
 func TestThreeHoldersShrinkOnlyToOneWithASoundLog(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")

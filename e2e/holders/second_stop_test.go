@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/reboot-at-night.md
 func TestASecondStopInOneNightLeavesAFarewellToo(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	pi.Host.Stop()
 	pi.Run().Await("a majority", LedBy("server", "pi"))

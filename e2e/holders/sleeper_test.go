@@ -52,6 +52,7 @@ func TestAHolderThatMissedAJoinMakesAMajorityWithTheNewcomer(t *testing.T) {
 
 // The last host's inviter was itself a stranger to the sleeper, and each host asks twice to join.
 func TestAMemberThatSleptWhileAllOthersWereReplacedIsFound(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	current := NewDevice(t, "first").Found("storage")
 	sleeper := NewDevice(t, "sleeper").Join(current, "sensor,display")
@@ -81,6 +82,7 @@ func TestAMemberThatSleptWhileAllOthersWereReplacedIsFound(t *testing.T) {
 
 // Nobody can dial the sleeper, and it knows only the address of a host that is gone.
 func TestADialOutMemberThatMissedEveryJoinFindsTheNewcomer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, inherits := range []bool{true, false} {
 		first := NewDevice(t, "first").Found("storage")

@@ -19,6 +19,7 @@ func serverAndPhone(t *testing.T) (old, phone *Device) {
 }
 
 func TestAStrandedMemberThatJoinsAgainIsBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, running := range []bool{true, false} {
 		old, phone := serverAndPhone(t)

@@ -29,6 +29,7 @@ func TestAKeptValueThatFillsTheBodyCanBeReplaced(t *testing.T) {
 
 // A camera's pictures grow past the limit, on a path that a door shares.
 func TestKeptPicturesThatOutgrowTheLimitStopNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "pi").Found("storage")
 	d.Do("set", "limit", "1MiB")

@@ -273,6 +273,7 @@ func TestALinkSignsInOnce(t *testing.T) {
 }
 
 func TestTabsShareOneSceneAndHoldNothingBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	c := Issue(t, dir, "watch")

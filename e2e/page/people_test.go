@@ -50,6 +50,7 @@ tile "breach" { why = true }
 `
 
 func TestATileIsOnlyForThePeopleThatItNames(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	pi.Deploy(guarded)

@@ -29,6 +29,7 @@ func placedOn(place string) func(bodyline.Status) bool {
 }
 
 func TestADisplayFollowsItsScreensWithoutAPlan(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy(`

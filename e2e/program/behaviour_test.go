@@ -66,6 +66,7 @@ func TestWaitsOutlastAnEditAndAPowerCut(t *testing.T) {
 }
 
 func TestABoardThatBootsIn1970MisfiresNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	offset := time.Until(noon)
 	server, laptop, pi := threeHolders(t, offset, time.Until(time.Unix(0, 0)))
@@ -113,6 +114,7 @@ func TestStatusIsNotHealthyWhileWritesAreWedged(t *testing.T) {
 }
 
 func TestAFrozenWatcherHoldsNothingBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewDevice(t, "home").Found("storage")
 	home.Deploy("input \"in\" { type = string }\noutput \"out\" {\n  from = in\n  keep = 1\n}\n")

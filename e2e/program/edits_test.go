@@ -129,6 +129,7 @@ func TestARollbackUndoesARenameThatWasTidiedAway(t *testing.T) {
 }
 
 func TestATapEndsWithItsConnection(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const clean = `map "clean" {; from = in; to = value;};output "out" { from = clean }`
 	for name, edited := range map[string]string{
@@ -164,6 +165,7 @@ func TestATapEndsWithItsConnection(t *testing.T) {
 }
 
 func TestADryRunNeedsTheLeader(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	pi.Kill()

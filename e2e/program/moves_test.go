@@ -142,6 +142,7 @@ func TestAFreshHostFiresEveryTimerOfAKilledOne(t *testing.T) {
 }
 
 func TestACustomKindRunsOnlyOnHostsThatHaveIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const source = "input \"in\" { type = int }\ntally \"count\" { from = in }\noutput \"out\" { from = count }\noutput \"echo\" { from = in }\n"
 	home := NewDevice(t, "home").Found("storage")

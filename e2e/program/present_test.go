@@ -24,6 +24,7 @@ func TestAGateDoesNotRaceItsVariableOnAFirstDeploy(t *testing.T) {
 }
 
 func TestANewConnectionActsOnceThoughAnotherDeployComesFirst(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, meanwhile := range map[string][]string{"quiet": nil, "overtaken": {"2", "3"}} {
 		t.Run(name, func(t *testing.T) {
@@ -149,6 +150,7 @@ output "sizes" { from = length }
 
 // The program that the present value stems from is long enough to be stored apart from the log, and the host restarts without it in memory.
 func TestAPresentValueOutlivesTheProgramThatMadeIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, host := Alone(t)
 	deploy := func(more string) {

@@ -9,9 +9,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestADisarmedAlarmStaysSilentWhileTheDisarmingHasNoHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	Succeed(t, "offer", "--add", "extra", "--dir", dir)
@@ -110,6 +112,7 @@ output "alarm" { from = breach }`), "--dir", dir)
 
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
 func TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for phone, sources := range map[string]string{"phone": "from = [far, phone]", "armed": "set = far"} {
 		t.Run(phone, func(t *testing.T) { disarmTwice(t, phone, sources) })

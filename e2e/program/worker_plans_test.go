@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAWorkersCallOutlastsANewPlan(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	begun, finish := filepath.Join(t.TempDir(), "begun"), filepath.Join(t.TempDir(), "finish")
 	d := NewDevice(t, "pi").Found("storage,exec")

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/worker-stuck-at-its-pin.md.
@@ -48,6 +49,7 @@ func TestAWorkersErrorShowsNoSecretThatHasBeenReplaced(t *testing.T) {
 }
 
 func TestAReplacedSecretStaysHiddenThroughAnswersAndEdits(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := withReplacedSecret(t)
 	d.Send("in", "3")

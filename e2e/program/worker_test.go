@@ -97,6 +97,7 @@ func TestAWorkerStaysWarmAndItsFailuresChangeNothing(t *testing.T) {
 }
 
 func TestValuesWaitForAWorkerThatCannotStart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	model := filepath.Join(t.TempDir(), "model")
 	d := NewDevice(t, "pi").Found("storage,exec")

@@ -80,6 +80,7 @@ func TestABackupThatHangsHoldsUpNoLaterOne(t *testing.T) {
 
 // journal/bugs/hung-backup-blocks-later-ones.md
 func TestAPausedTakerDoesNotRecordItsBackupOverALaterOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	bucket, a := seaweed.Start(t), Mains(t, "a").Found("storage")
 	b, c := Mains(t, "b").Join(a, "storage"), Mains(t, "c").Join(a, "storage")

@@ -8,11 +8,13 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 // journal/bugs/drill-connects-to-broker.md
 func TestADrillMakesNoConnectionToAnOutsideBroker(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker, home := testbroker.Start(t), NewDevice(t, "home").Found("storage,network")
 	broker.Stop() // so that no connection of the home's is counted

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // drill restores a backup of a Body on the device's own host, and returns the new one.
@@ -23,6 +24,7 @@ func drill(d *Device, body string) string {
 }
 
 func TestAnOldDrillDoesNotGetTheSurvivorsMQTTPort(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home, port := NewDevice(t, "home").Found("storage"), VacantAddr(t)
 	home.Host.Stop()
@@ -68,6 +70,7 @@ func TestADrillGetsNothingThatTheHomeTurnsAway(t *testing.T) {
 }
 
 func TestAnOldDrillGetsNothingThatTheRecoveredHomeTurnsAway(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewDevice(t, "home").Found("storage")
 	old := home.Await("the home", Settled).Body
@@ -142,6 +145,7 @@ func restoreTwice(t *testing.T, releaseFirst bool) (ask func(...string) Result, 
 
 // The host never hears whether the Body that it left has been released.
 func TestALaterDrillGetsOnlyWhatNamesItAfterAHeldBodyHasLeft(t *testing.T) {
+	testkit.Long(t)
 	for _, released := range []bool{false, true} {
 		t.Run(fmt.Sprint("released ", released), func(t *testing.T) {
 			t.Parallel()
@@ -157,6 +161,7 @@ func TestALaterDrillGetsOnlyWhatNamesItAfterAHeldBodyHasLeft(t *testing.T) {
 }
 
 func TestAnOldDrillGetsNothingOfAHomeThatLeftBeforeItsRelease(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewDevice(t, "home").Found("storage")
 	old := home.Await("the home", Settled).Body

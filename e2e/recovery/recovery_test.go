@@ -100,6 +100,7 @@ func TestReleaseWaitsForWhatTheOldBodyMayHaveDone(t *testing.T) {
 }
 
 func TestReleaseRefusesTimersAfterASecondRecoveryOrUnderASlowCalendar(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := Listen(t)
 	recovered := func(name, file string, offset time.Duration) *Device {
@@ -180,6 +181,7 @@ func refusesBehind(t *testing.T, copied bool) {
 }
 
 func TestRecoverGivesUpNoLargeValueThatAnotherSurvivorMayHave(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")

@@ -49,6 +49,7 @@ func TestAVouchForFilesIsOnDiskWhenItReturns(t *testing.T) {
 }
 
 func TestSettlingAValueInDoubt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	calls := make(chan string, 8)
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -89,6 +90,7 @@ func TestSettlingAValueInDoubt(t *testing.T) {
 }
 
 func TestBackupAndRecovery(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Sums)
 	SendNumbers(t, k.Dir("host1"), 1, 5)
@@ -117,6 +119,7 @@ func TestBackupAndRecovery(t *testing.T) {
 }
 
 func TestARecoveredBodyDoesNotRepeatQueuedActions(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	calls, release := make(chan string, 8), make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

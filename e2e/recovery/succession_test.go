@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func requireBodies(d *Device, count int, withSecret string) {
@@ -42,6 +43,7 @@ func interruptRecovery(d *Device, old string) (heir string) {
 }
 
 func TestAnInterruptedRecoveryIsFinished(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, by := range []string{"a start", "the same command", "one that names the old Body"} {
 		t.Run(by, func(t *testing.T) {

@@ -98,6 +98,7 @@ func TestOnlyItsHeirReplacesABodyAndOnlyADeadOne(t *testing.T) {
 }
 
 func TestAJoinThatIsRefusedEnrolsNobody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	lost := NewDevice(t, "lost").Found("storage")
 	panel := NewDevice(t, "panel").Join(lost, "display")

@@ -55,6 +55,7 @@ func awaitPass(d *Device) string {
 }
 
 func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := newRelayedHome(t)
 	sleeper := NewDevice(t, "sleeper").Join(h.hub, "", "--hold=false")
@@ -72,6 +73,7 @@ func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
 }
 
 func TestARelayThatWasDownDuringRemovalsServesOnlyTheHome(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := newRelayedHome(t)
 	h.operator.Kill()
@@ -111,6 +113,7 @@ func TestTheOldPassLastsUntilEveryHolderHasTheNewOne(t *testing.T) {
 }
 
 func TestNeitherADrillNorATrustedRemovalChangesTheHomesPass(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := newRelayedHome(t)
 	backup := t.TempDir() + "/backup"

@@ -104,6 +104,7 @@ func alerting(t *testing.T, others ...*Device) (phone topic, holders []*Device) 
 }
 
 func TestThePhoneHearsOnceOfAFailureADeadLeaderAndALostMajority(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	phone, holders := alerting(t)
 	holders[0].Send("numbers", "0", "5")
@@ -129,6 +130,7 @@ func TestThePhoneHearsOnceOfAFailureADeadLeaderAndALostMajority(t *testing.T) {
 }
 
 func TestAnOutageHasOneNoticeThroughRestartsAndNoneFromALaptop(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	laptop := Portable(t, "laptop")
 	phone, holders := alerting(t, laptop)
@@ -152,6 +154,7 @@ func TestAnOutageHasOneNoticeThroughRestartsAndNoneFromALaptop(t *testing.T) {
 }
 
 func TestStatusSaysWhatStopsAndASecretForAllMendsIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	phone := startNtfy(t)
 	server, pi, board := FragileHome(t, phone.url)

@@ -32,6 +32,7 @@ func breaksOff(t *testing.T, d *Device, meanwhile func(), saying string) {
 
 // journal/bugs/history-answers-look-whole.md
 func TestAnExportFailsIfItsRestIsDroppedMeanwhile(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, fill := withHistory(NewDevice(t, "pi"), "1MiB")
 	fill(3, "")
@@ -39,6 +40,7 @@ func TestAnExportFailsIfItsRestIsDroppedMeanwhile(t *testing.T) {
 }
 
 func TestAnExportFailsIfItsRestIsStale(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, fill := withHistory(NewDevice(t, "a"), "1MiB")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")
@@ -83,6 +85,7 @@ func TestCSVCannotCommandATerminal(t *testing.T) {
 
 // An answer has the age of its question, for the sake of expiry. That is not its time.
 func TestAHistoryDatesAnAnswerByWhenItCame(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "pi").Found("storage,exec")
 	d.Deploy(`

@@ -44,6 +44,7 @@ func scrape(t testing.TB, dir string) map[string]float64 {
 }
 
 func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Sums, "--hosts", "3")
 	dir := k.Dir("host1")

@@ -154,6 +154,7 @@ func TestAHistoryStaysTrueThroughLossesEditsClocksAndARestore(t *testing.T) {
 }
 
 func TestAQueryInEachFormAndForEachToken(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	c := &chronicler{t: t, history: "climate", random: rand.New(rand.NewPCG(3, 4))}
 	d := NewDevice(t, "pi").Found("storage,spare")
@@ -212,6 +213,7 @@ func TestAQueryInEachFormAndForEachToken(t *testing.T) {
 }
 
 func TestAHistoryThatOutgrowsTheBodysLimitBlocksNoInput(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, fill := withHistory(NewDevice(t, "pi"), "2MiB")
 	d.Do("set", "limit", "1MiB")
@@ -241,6 +243,7 @@ func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 }
 
 func TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, _ := withHistory(NewDevice(t, "pi"), "16MiB")
 	d.Do("allow", "disk", "2MiB")

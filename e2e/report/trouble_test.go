@@ -176,6 +176,7 @@ output "heap" { from = texts }`), "--hosts", "3")
 }
 
 func TestPossibleLossesTakeOneLineAndNoHistory(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	source := func(every string) string {
 		var text strings.Builder

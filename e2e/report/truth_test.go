@@ -8,10 +8,12 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/reports-that-misled.md
 func TestShowFindsTheFirstTimerAndAKeysOwnAmongMany(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "pi").Found("storage")
 	d.Deploy("input \"in\" { type = string }\nwatchdog \"quiet\" {\n from = in\n key = value\n for = \"1h\"\n}\noutput \"out\" { from = quiet }\n")

@@ -16,6 +16,7 @@ import (
 
 // The lost host is also the one that send and recv go through.
 func TestLosingAHostLosesNoValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	victims := map[string]func(bodyline.Status) string{
 		"leader": func(s bodyline.Status) string { return s.Leader },
@@ -133,6 +134,7 @@ func TestTheDemoSurvivesWhatItSuggests(t *testing.T) {
 }
 
 func TestUpGoesOnWithoutItsFirstHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, hears := range []bool{true, false} {
 		root := t.TempDir()

@@ -7,10 +7,12 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/coop-deploy-keeps-old-language.md.
 func TestARolloutDeploysTheSameTextAgainAfterAnUpgrade(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	c := newCottage(t, Unpack(t, filepath.Join(cottageArchives, "776ca872.zip")))
 	for _, d := range c.holders {

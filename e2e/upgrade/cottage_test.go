@@ -78,6 +78,7 @@ func TestAnOldHomeWithDevicesOpensWhole(t *testing.T) {
 }
 
 func TestAnOldHomeWithDevicesIsRecoveredFromItsBackup(t *testing.T) {
+	testkit.Long(t)
 	eachCottage(t, func(c *cottage) {
 		heir := NewDevice(c.t, "heir")
 		heir.Do("recover", filepath.Join(c.root, "backup"), "--keep-devices", "--listen", heir.Listen)

@@ -127,6 +127,7 @@ func TestAChangeOfHoldersEndsAfterTheUpgrade(t *testing.T) {
 
 // The backup was taken after number 15.
 func TestAnOldBackupIsRecoveredWhole(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "unequal", func(t *testing.T, o *orchard) {
 		heir := NewDevice(t, "heir")
 		heir.Do("recover", filepath.Join(o.root, "backup"), "--offer", "storage,a,b,c", "--listen", heir.Listen)
@@ -136,6 +137,7 @@ func TestAnOldBackupIsRecoveredWhole(t *testing.T) {
 
 // A recovery keeps even the unsaved tail of the survivor's log, since it cannot know what was saved.
 func TestAnOldFolderIsRecoveredWithItsTail(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "overwritten", func(_ *testing.T, o *orchard) {
 		a := o.holders[0]
 		a.Do("recover", "--yes")

@@ -74,6 +74,7 @@ func TestAnUpgradeThatWasBegunElsewhereCountsEachSilentHost(t *testing.T) {
 }
 
 func TestAHostThatHasKeptTheBinaryMayBeOffLater(t *testing.T) {
+	testkit.Long(t)
 	first, second, _, upgrade := loneHomes(t)
 	upgrade = append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s", "--minority")
 	second.Host.Stop()
@@ -114,6 +115,7 @@ func TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial(t *testing.T) {
 }
 
 func TestAHostThatWasTakenBackMayBeOffLater(t *testing.T) {
+	testkit.Long(t)
 	first, _, _, upgrade := loneHomes(t)
 	job := Start(t, append(upgrade, "--soak", "1h")...)
 	awaitBinary(first, "v1.1.0", api.OnTrial)

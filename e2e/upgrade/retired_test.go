@@ -74,6 +74,7 @@ func TestAStoredProgramRunsWithoutItsRetiredBlock(t *testing.T) {
 }
 
 func TestAnUpgradeNamesARetiredSettingBeforeAnyHostRestarts(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	d, maker := homeWithDial(t), NewSigner(t)
 	d.Do("upgrade", "trust", maker.Key)

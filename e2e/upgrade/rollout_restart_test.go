@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAHostOnTrialStartsThoughTheKilledOneIsStillEnding(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, maker := NewDevice(t, "one").Found("storage"), NewSigner(t)
 	d.Do("upgrade", "trust", maker.Key)

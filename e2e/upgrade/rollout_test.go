@@ -134,6 +134,7 @@ func TestACoopUpgradesAHomeThroughItsRelay(t *testing.T) {
 }
 
 func TestAHostTakesOnlyWhatItsOperatorTrusts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, maker := NewDevice(t, "one").Found("storage"), NewSigner(t)
 	old, good := maker.Release("v1.0.0", "exec BODYLINE"), maker.Release("v1.1.0", "exec BODYLINE")

@@ -10,9 +10,11 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/signed"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestABinaryLeavesTheRoomThatBodiesNeed(t *testing.T) {
+	testkit.Long(t)
 	d, unharmed := WithTenant(t, 300)
 	maker := NewSigner(t)
 	d.Do("upgrade", "trust", maker.Key)
@@ -28,6 +30,7 @@ func TestABinaryLeavesTheRoomThatBodiesNeed(t *testing.T) {
 }
 
 func TestAnUntriedBinaryMakesRoomForTheNext(t *testing.T) {
+	testkit.Long(t)
 	d, _ := WithTenant(t, 300)
 	maker := NewSigner(t)
 	d.Do("upgrade", "trust", maker.Key)
@@ -77,6 +80,7 @@ func TestATrialThatEndsOnAFullDiskStaysEnded(t *testing.T) {
 }
 
 func TestATrialThatCannotBeEndedKeepsItsBinary(t *testing.T) {
+	testkit.Long(t)
 	d, outside, binary := onTrial(t)
 	files, _ := filepath.Glob(filepath.Join(outside.Dir, "binaries", "bodyline-*"))
 	running, err := os.Open(files[0]) // Deleting a real binary frees nothing while it runs.
@@ -93,6 +97,7 @@ func TestATrialThatCannotBeEndedKeepsItsBinary(t *testing.T) {
 }
 
 func TestGoingBackSparesAKeptBinaryThatWasSignedAgain(t *testing.T) {
+	testkit.Long(t)
 	d, outside, binary := onTrial(t)
 	d.Do("upgrade", binary, "--soak", "0s")
 	d.Host.Stop()

@@ -228,6 +228,7 @@ func TestTheUpgradeWaitsForAHolderThatMayHaveComeFurther(t *testing.T) {
 }
 
 func TestTheUpgradeCanGoOnWithoutARunningHolderWhoseFolderWasCopied(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	_, holders := reopen(t, "2")
 	a, c := holders[0], holders[2]

@@ -23,6 +23,7 @@ import (
 // Three hosts of the released version wrote these folders, and were killed together. They run the
 // sums with a timer, a command that needs a secret and is in doubt about 3, and a map with no host.
 func TestAHomeOfFormat1CarriesOn(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	root := Unpack(t, "../testdata/formats/home/1.zip")
 	names, addrs := []string{"a", "b", "c"}, map[string]string{}

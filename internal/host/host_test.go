@@ -85,6 +85,7 @@ func TestAStuckLoopIsDownForItsPeers(t *testing.T) {
 }
 
 func TestAStoppedBodyLeavesItsNeighboursAlone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	stopped, neighbour := form(t, hosts), form(t, hosts)
@@ -100,6 +101,7 @@ func TestAStoppedBodyLeavesItsNeighboursAlone(t *testing.T) {
 }
 
 func TestAHostCutOffByNameHasNoMajority(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	bodies := form(t, hosts)
@@ -183,6 +185,7 @@ func TestASurvivorFoundsANewBodyAndForgetsTheOld(t *testing.T) {
 }
 
 func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts, folder := runHosts(t, 3), t.TempDir()
 	for _, h := range hosts {

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The two hosts have a session, for the sake of another Body, so no dial is ever refused.
@@ -54,6 +55,7 @@ func TestAHostIsToldOfItsRemovalAfterManyMore(t *testing.T) {
 
 // The holder signs for a join that its disk lacks, which is how an image from before that join looks.
 func TestALoneHolderThatHasForgottenAJoinStopsAndSaysSo(t *testing.T) {
+	testkit.Long(t)
 	for name, id := range map[string]view.MemberID{"it has run past the join": 2, "it has not": 1000} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

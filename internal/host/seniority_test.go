@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/store"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // unrank leaves a host's allowances as an older version wrote them.
@@ -26,6 +27,7 @@ func unrank(t *testing.T, h *Host) {
 }
 
 func TestAfterAnUpgradeAHostStandsInOnlyForTheBodyThatItJoinedFirst(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	first, later := form(t, hosts[:1])[0], form(t, hosts[1:2])[0]
@@ -130,6 +132,7 @@ func TestAnUpgradeTakesNoStandInFromABodyThatMayBeTheOwners(t *testing.T) {
 }
 
 func TestAnInterruptedUpgradeFromFormat1TrustsNoBody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	join(t, form(t, hosts[:1])[0], hosts[2], nil)

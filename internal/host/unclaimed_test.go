@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // holds reports whether a host's store has any state or blobs of a share.
@@ -23,6 +24,7 @@ func holds(t *testing.T, h *Host, share uint64) (found bool) {
 }
 
 func TestAHolderThatIsLetGoDeletesItsCopy(t *testing.T) {
+	testkit.Long(t)
 	for name, command := range map[string]record.Command{
 		"removed":         {Retire: &record.Retire{Name: "host3", KeepThree: true}},
 		"without storage": {Update: &record.Update{Name: "host3", Offers: &[]string{}}},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -86,6 +87,7 @@ func runToy(t *testing.T, system *toy, losses int, second time.Duration) *Report
 }
 
 func TestBenchMeasuresAKnownOutage(t *testing.T) {
+	testkit.Long(t)
 	report := runToy(t, &toy{outage: 200 * time.Millisecond}, 1, 0)
 	if report.Violations > 0 || report.Steady.Inputs == 0 || report.Steady.Missing > 0 {
 		t.Fatalf("got\n%v", report)
@@ -102,6 +104,7 @@ func TestBenchMeasuresAKnownOutage(t *testing.T) {
 }
 
 func TestASecondLossCountsFromTheFirst(t *testing.T) {
+	testkit.Long(t)
 	trial := runToy(t, &toy{outage: 200 * time.Millisecond}, 1, 150*time.Millisecond).Losses[0].Trials[0]
 	if trial.Server != "main and worker" || trial.Recovery < 350 || trial.Recovery == Never {
 		t.Errorf("got %+v", trial)

@@ -22,6 +22,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/resumed-upgrade-forgets-failure.md.
@@ -135,6 +136,7 @@ func TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoW
 }
 
 func TestNoTrialBeginsIfTheHoldersThatAnswerCannotKeepWordOfIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for full, want := range map[bool]Outcome{false: Done, true: Skipped} {
 		first, second := newEarlierHost(t, "first"), newEarlierHost(t, "second")

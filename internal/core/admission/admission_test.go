@@ -136,6 +136,7 @@ func examine(t *testing.T, v *view.View, caller ident.Key, chain Chain, owner id
 }
 
 func TestASleeperOfAnyAgeBelievesALongChain(t *testing.T) {
+	testkit.Long(t)
 	hosts := lineage(t, 3*pageLinks+8)
 	last := hosts[len(hosts)-1]
 	for i, known := range hosts[:len(hosts)-1] {

@@ -155,6 +155,7 @@ func TestAnOverfullBodyDrainsThroughAChainOfDelaysThatAGateCompares(t *testing.T
 
 // The gate waits for "bulk", which would turn the backlog into twenty times as much.
 func TestAnAwaitedComponentStaysPausedForWhatNobodyTakes(t *testing.T) {
+	testkit.Long(t)
 	for name, sink := range map[string]string{
 		"an unread output":        `output "sink" { from = bulk }`,
 		"a reader without a host": `display "sink" { from = bulk }`,
@@ -183,6 +184,7 @@ func TestAnAwaitedComponentStaysPausedForWhatNobodyTakes(t *testing.T) {
 
 // The backlog in front of "bulk" keeps the Body overfull, so a few of its values pause it until they are read.
 func TestAPauseEndsSoonAfterItsBacklogIsWorkedOff(t *testing.T) {
+	testkit.Long(t)
 	s := newSolo(t, `input "in" { type = { n = int, load = string } }
 		map "bulk" {
 		  from  = in

@@ -3,6 +3,8 @@ package holders
 import (
 	"slices"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // eachSet visits every choice of n kinds, in any order.
@@ -21,6 +23,7 @@ func count(set []Replica, match func(Replica) bool) int {
 }
 
 func TestNoChoiceOfUpToSevenMembersLowersTheLossesSurvived(t *testing.T) {
+	testkit.Long(t)
 	holderKinds := []Replica{
 		{Fitness: Serving}, {Fitness: Serving, DialOnly: true}, {Fitness: Serving, StandIn: true}, {Fitness: Napping}, {Fitness: Napping, Lags: true},
 		{Fitness: Relieved}, {Fitness: Relieved, StandIn: true}, {Fitness: Lagging, Lags: true}, {Fitness: Silent}, {Fitness: Gone}, {Fitness: Unwanted},

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func withoutCount() *shape.Program {
@@ -57,6 +58,7 @@ func TestTheSpeculativeStateKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
 }
 
 func TestErrorsGoOnlyByTheOwnersKeep(t *testing.T) {
+	testkit.Long(t)
 	r := newRig(t)
 	r.failIn("count", "old", judge.KeptErrors+2)
 	r.must(record.Command{KeepReports: &struct{}{}})

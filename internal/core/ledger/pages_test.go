@@ -77,6 +77,7 @@ func (r *rig) storedKeys(kind byte) (n int) {
 }
 
 func TestStateAgreesWithAMapInEitherFormAndBetweenThem(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	random, r, model := rand.New(rand.NewPCG(1, 2)), newRig(t), map[string]string{}
 	anyKey := func() string { return strings.TrimPrefix(fmt.Sprint(random.IntN(60)), "0") }

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func (r *rig) reopen(input, name string, nonce uint64) (*record.Sender, *record.Rejection) {
@@ -43,6 +44,7 @@ func takeTypes(s *record.Sender) (tags []uint32) {
 
 // One Body shelves its senders at random, and the other never does. Their clients must not be able to tell.
 func TestShelvingASenderChangesNothingThatItsClientSees(t *testing.T) {
+	testkit.Long(t)
 	types := []string{"{a = int}", "{a = int, b = optional(int)}", "{a = int, b = optional(int), " + strings.Repeat("c", 5000) + " = optional(int)}", "string"}
 	for seed := range uint64(60) {
 		random, shelving, plain := rand.New(rand.NewPCG(seed, 1)), newRig(t), newRig(t)

@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAStreamReadsTheSameWhereverItsValuesWait(t *testing.T) {
+	testkit.Long(t)
 	leftPacked := false
 	for seed := range uint64(25) {
 		r, random := newRig(t), rand.New(rand.NewPCG(seed, 1))

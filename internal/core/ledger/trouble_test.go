@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // troubles gives each as kind, component, count and cause.
@@ -74,6 +75,7 @@ func TestAStuckValueIsListedUntilItIsGivenUp(t *testing.T) {
 }
 
 func TestFailedValuesAreCountedUntilDismissed(t *testing.T) {
+	testkit.Long(t)
 	r := newRig(t)
 	r.failIn("count", "first", judge.KeptErrors)
 	r.failIn("in", `a "cause"`, 1)

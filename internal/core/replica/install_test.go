@@ -199,6 +199,7 @@ func TestANewLeaderSendsARestartedReceiverOnlyWhatDiffers(t *testing.T) {
 }
 
 func TestACopyIsExactWhateverEarlierOnesLeft(t *testing.T) {
+	testkit.Long(t)
 	for seed := range uint64(30) {
 		c := newSnapshotRig(t, seed)
 		for term := range uint64(3) {

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // endlessState has as many keys as anyone reads.
@@ -46,6 +47,7 @@ func (l *snapshotLink) SendTo(_ uint64, message []byte, _ bool) {
 }
 
 func TestACopyFillsItsLinkWithoutALongQueue(t *testing.T) {
+	testkit.Long(t)
 	const size, trip = 64 << 20, 2 * time.Millisecond
 	state, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 	if err != nil {

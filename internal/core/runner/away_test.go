@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
 )
@@ -64,6 +65,7 @@ func (o *owner) expiredActions() (expired int) {
 }
 
 func TestACaseWithAnAbsenceGivesWhatABodyDoes(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	played, expired := uint64(0), 0
 	for seed := range *modelSeeds {

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -193,6 +194,7 @@ func (a alarm) Process(ctx component.Context, _ int, v component.Value) error {
 }
 
 func TestATimerPastTheLimitFailsItsValue(t *testing.T) {
+	testkit.Long(t)
 	h := startFar(t, "map \"alarm\" {\n from = in\n to = value\n}", 1<<20)
 	h.mapper().Processor = alarm{h.Instances[0].Inbox}
 	u := h.units[1]

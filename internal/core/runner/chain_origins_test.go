@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -38,6 +39,7 @@ func (w witness) Step(step *record.Step) int {
 }
 
 func TestChainsGiveTheOriginsThatOrdinaryCallsDo(t *testing.T) {
+	testkit.Long(t)
 	blocks := append(slices.Clone(untimedBlocks),
 		`route "NAME_" {; from = ONE; all = true; ports = { even = value % 2 == 0, low = value < 200 }; }; merge "NAME" { from = [NAME_.low, NAME_.even] }`)
 	for seed := range 2 * *modelSeeds {

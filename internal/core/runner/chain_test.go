@@ -83,6 +83,7 @@ func TestChainsMatchOrdinaryCalls(t *testing.T) {
 }
 
 func TestChainsThatOnlyRelayMatchOrdinaryCalls(t *testing.T) {
+	testkit.Long(t)
 	const source = `input "in" { type = { n = int, s = string } }
 output "first" { from = in }
 merge "again" { from = [in] }
@@ -131,6 +132,7 @@ func matchOrdinaryCalls(t *testing.T, seeds uint64, write func(*rand.Rand) strin
 }
 
 func TestAChainAllocatesNothingForAValue(t *testing.T) {
+	testkit.Long(t)
 	for _, shape := range []workload.Shape{workload.Merges, workload.Reference, workload.Mixed} {
 		requireChains(t, shape)
 	}

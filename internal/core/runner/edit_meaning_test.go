@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -157,6 +158,7 @@ func (h house) renamed(random *rand.Rand) house {
 }
 
 func TestRenamesAndRollbacksChangeNoOutput(t *testing.T) {
+	testkit.Long(t)
 	for seed := range uint64(30) {
 		first := house{map[string]string{}, map[string]string{}}
 		for i, role := range slices.Sorted(maps.Keys(roles)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestValuesThatWaitSeeAVariableAsItWasThroughAnEdit(t *testing.T) {
@@ -189,6 +190,7 @@ func TestWaitingValuesChangeTheirVariablesAndThenTheirType(t *testing.T) {
 
 // The edits change no result, so only a value that is lost, repeated, moved or given a later variable can show.
 func TestRandomEditsOfWhatBlocksReadKeepEveryValueInItsPlace(t *testing.T) {
+	testkit.Long(t)
 	const source = `input "in" { type = int }; variable "a" { start = 0 }; variable "m" { start = 0 }; variable "z" { start = 0 };
 		map "left" {; from = in; to = value + m %s;}; filter "right" {; from = in; when = value %s > 0;}; output "out" { from = [left, right] }`
 	for seed := range *modelSeeds / 5 {

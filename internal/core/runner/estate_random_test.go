@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Plans come while steps are on their way or unsaved, no state is sent ahead, and some calls fail after they have stored.
 func TestStateThatIsTakenOverChangesNoResult(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const source = `input "in" { type = int };
 		fold "it" {; from = in; key = value % 7; start = 0; next = state + value; emit = state + 0 * div(1, value % 5);}; output "out" { from = it }`

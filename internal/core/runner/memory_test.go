@@ -65,6 +65,7 @@ func TestLargeStateIsDecodedOffTheLoop(t *testing.T) {
 }
 
 func TestOneValueThatManyComponentsMakeMuchOfTakesBoundedMemory(t *testing.T) {
+	testkit.Long(t)
 	if testkit.Raced {
 		t.Skip("it has one goroutine, and would take long")
 	}

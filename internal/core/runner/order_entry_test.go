@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -90,6 +91,7 @@ func TestGatesAgreeOnTheTicksOfHostsWhoseClocksDiffer(t *testing.T) {
 }
 
 func TestGatesAgreeOnTicksOfTheSameTime(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, way := range map[string]string{
 		"at once": `map "tock" {; from = clock; to = value;};`,

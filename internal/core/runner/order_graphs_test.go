@@ -111,6 +111,7 @@ type mishaps struct{ away, paused, replans int }
 
 // Every join that needs a choice is told to wait, and nothing is excused. Then all, and then some, are told to pass, and judged by that.
 func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
+	testkit.Long(t)
 	for name, way := range map[string]mishaps{
 		"under load": {}, "through plans": {replans: 5}, "while hosts are away": {away: 5, replans: 5},
 		"while components are paused": {paused: 5}, "through all of those": {away: 8, paused: 8, replans: 6},

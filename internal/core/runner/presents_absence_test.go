@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -141,6 +142,7 @@ func TestAnOutputWithoutAHostDropsTheOutdatedPresentValuesOfEveryDeploy(t *testi
 
 // A Body at version 4, or a rollback to one of its programs, has a component take all its debts in one call.
 func TestDebtsArePaidOnceThroughDeploysOfEitherLanguage(t *testing.T) {
+	testkit.Long(t)
 	const source = `input "in" { type = int }; variable "a" { start = 1 }; variable "b" { start = 10 }; variable "c" { start = 100 };
 		fold "it" {; from = [%s]; start = 0; next = state + value;}; output "out" { from = it }; input "extra%d" { type = int }`
 	for languages := range 1 << 4 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -144,6 +145,7 @@ func (o *owner) scatter(absent string) {
 
 // Without the panel, the join emits the present value itself.
 func TestAWithheldValueHasThePlaceThatTheJoinWouldHaveGivenIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const source = plainDoors + `map "far" {; from = doors; to = value;}; map "near" {; from = far; to = value;}; input "smoke" { type = int };
 		fold "sum" {; from = near; start = 0; next = 10 * state + value;}; output "sums" { from = sum }; output "siren" { from = [near, smoke] };

@@ -5,12 +5,14 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // TestChainsMatchOrdinaryCalls shows that spread rounds are right. This shows, above all under the
 // race detector, that their steps do not depend on how many goroutines take them.
 func TestWavesAtOnceMakeTheSameSteps(t *testing.T) {
+	testkit.Long(t)
 	for _, shape := range []workload.Shape{workload.Reference, workload.Merges, workload.Wide, workload.FanIn, workload.Mixed} {
 		requireSpreadRounds(t, shape)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // A negative number ends the wait that its opposite began.
@@ -28,6 +29,7 @@ func startWaits(t *testing.T, count int) (w *world, c int) {
 
 // Each plan leaves time for four trips to the leader, and there are five pages.
 func TestManyTimersAreReadThoughPlansKeepComing(t *testing.T) {
+	testkit.Long(t)
 	w, _ := startWaits(t, 5*briefing.TimersInPage)
 	w.sites = nil // as on another host
 	w.sendAt(time.Second, 0)
@@ -49,6 +51,7 @@ func TestManyTimersAreReadThoughPlansKeepComing(t *testing.T) {
 }
 
 func TestTimersThatAreTakenOverAreThoseOfTheLog(t *testing.T) {
+	testkit.Long(t)
 	w, c := startWaits(t, 2*briefing.TimersInStart)
 	random, kept := rand.New(rand.NewPCG(1, 2)), 0
 	for turn := range 60 {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/trace"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -107,6 +108,7 @@ func checkChain(t *testing.T, chain trace.Chain, cause int) (whole bool) {
 }
 
 func TestAChainIsTheTrueOneOrSaysThatItIsNotKept(t *testing.T) {
+	testkit.Long(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -25,6 +25,7 @@ func TestAShorterWaitEndsTheWaitsOfLargeValues(t *testing.T) {
 }
 
 func TestAShorterWaitMovesMoreTimersThanOneCallMaySet(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	o := manyWaits(t)
 	o.tellLater("linger", `"1s"`)

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const size = 4
@@ -168,6 +169,7 @@ func (w *network) star(hub int) {
 }
 
 func TestSessionsKeepTheirOrderAndFollowWhoCanReachWhom(t *testing.T) {
+	testkit.Long(t)
 	for seed := range uint64(100) {
 		w := newNetwork(t, seed)
 		for range 60 {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func withBothPollers(t *testing.T, test func(*testing.T, *Loop)) {
@@ -70,6 +71,7 @@ func TestJobsThatBlockOrNeverRestHoldNobodyUp(t *testing.T) {
 
 // Some runs are slow enough to move their job apart, and some to have the driver relieved.
 func TestNoWakeIsLostAndNoJobOverlapsItself(t *testing.T) {
+	testkit.Long(t)
 	withBothPollers(t, func(t *testing.T, l *Loop) {
 		var callers sync.WaitGroup
 		for seed := range uint64(8) {

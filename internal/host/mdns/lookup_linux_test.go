@@ -157,6 +157,7 @@ func TestDialFindsALocalNameBehindAFirewallOrAReflector(t *testing.T) {
 }
 
 func TestADNSThatKnowsEveryNameMisleadsNoLocalOne(t *testing.T) {
+	testkit.Long(t)
 	if device := isolate(t); device != nil {
 		respond(t, device, map[string][4]byte{"plug.local.": plug}, false)
 		resolver := nameServer(t, map[string][4]byte{"*": stranger, "nas.local.": reflected})
@@ -165,12 +166,14 @@ func TestADNSThatKnowsEveryNameMisleadsNoLocalOne(t *testing.T) {
 }
 
 func TestTheRoutersOwnLocalNameNeedsNoInternet(t *testing.T) {
+	testkit.Long(t)
 	if isolate(t) != nil {
 		expectAt(t, nameServer(t, map[string][4]byte{"*": {}, "nas.local.": reflected}), map[string][4]byte{"nas.local": reflected})
 	}
 }
 
 func TestAnOwnersRuleForEveryLocalNameYieldsOnlyToMulticast(t *testing.T) {
+	testkit.Long(t)
 	if device := isolate(t); device != nil {
 		respond(t, device, map[string][4]byte{"plug.local.": plug}, false)
 		expectAt(t, nameServer(t, map[string][4]byte{"*": reflected}), map[string][4]byte{"plug.local": plug, "proxied.local": reflected})

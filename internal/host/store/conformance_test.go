@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func wantSpan(t *testing.T, log disk.Log, first, end uint64) {
@@ -67,6 +68,7 @@ func TestLogEdges(t *testing.T) {
 func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestAgreesWithModel(t *testing.T) {
+	testkit.Long(t)
 	withSmallFiles(t, func(t *testing.T, opts Options) {
 		rapid.Check(t, func(t *rapid.T) {
 			opts.FS = vfs.NewMem()

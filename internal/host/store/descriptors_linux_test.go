@@ -8,10 +8,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // It is not parallel, since the limit is the whole process's.
 func TestAStoreWithMoreFilesThanDescriptorsCanBeRead(t *testing.T) {
+	testkit.Long(t)
 	const limit, files = 256, 270
 	var roomy unix.Rlimit
 	check(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &roomy))

@@ -143,6 +143,7 @@ func TestManySmallDeletionsGiveTheirRoomBack(t *testing.T) {
 }
 
 func TestAStoreOpensOnADiskWithNoByteFree(t *testing.T) {
+	testkit.Long(t)
 	const count = 150
 	for name, waste := range map[string]func(*testing.T, *Store){
 		"half a copy": func(t *testing.T, s *Store) { fill(t, s, 2, 1, count) },

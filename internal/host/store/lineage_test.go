@@ -7,10 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Each case does something to a stopped store's folder, which has an older copy beside it.
 func TestWhatAStartMakesOfItsFiles(t *testing.T) {
+	testkit.Long(t)
 	type folders struct{ data, older, markers string }
 	eachFile := func(dir string, do func(path string) error) error {
 		return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {

@@ -9,9 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAnImageBesideItsOriginalIsACopy(t *testing.T) {
+	testkit.Long(t)
 	first := hardware.Mount{Boot: "one", Volume: "8:1", Attachment: "3"}
 	beside := hardware.Mount{Boot: "one", Volume: "7:0", Attachment: "9"}
 	for name, c := range map[string]struct {

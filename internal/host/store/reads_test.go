@@ -175,6 +175,7 @@ func TestAFlippedBitInAnyBlockIsNeverRead(t *testing.T) {
 }
 
 func TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill(t *testing.T) {
+	testkit.Long(t)
 	withSmallFiles(t, func(t *testing.T, opts Options) {
 		files, want := afterPowerCut(t, opts)
 		read, met := readings["the log and scans"], map[string]bool{}

@@ -9,9 +9,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAHostDoesNotKeepAskingARelayForASleeper(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	at, _ := startRelay(t)
 	var asked, rounds atomic.Int64

@@ -51,6 +51,7 @@ func TestVotesPassAStreamThatIsHeldUpWhicheverHostDialled(t *testing.T) {
 }
 
 func TestOneLargeMessageShowsUpEveryLinkThatPassesOnlySmallPackets(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, b, c := startImpaired(t), start(t), start(t)
 	onA, onB, onC := a.run(t, kitchen, true, b, c), b.run(t, kitchen, false, a), c.run(t, kitchen, false, a)
@@ -124,6 +125,7 @@ func (m *meddler) Forward(datagram []byte, send func([]byte)) {
 }
 
 func TestOldAndAlteredDatagramsKeepNoSessionAlive(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	m := new(meddler)
 	var first sync.Once

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/relay"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // expectBackInTime allows a member the time that a recovery may take.
@@ -26,6 +27,7 @@ const stillApart = "they are still apart 5 s after the direct way opened"
 
 // See journal/bugs/silent-relay-delays-home.md.
 func TestARelayThatHangsDelaysNoDirectSession(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -42,6 +44,7 @@ func TestARelayThatHangsDelaysNoDirectSession(t *testing.T) {
 
 // See journal/bugs/relayed-session-strands-other-body.md.
 func TestABodyWithoutARelayIsBackSoonAfterItsLinkHasDroppedFiveTimes(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	at, _ := startRelay(t)
 	a, b, open := apart(t, at)

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/relay/server"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func startRelay(t *testing.T) (_ relay.Relay, stop func()) {
@@ -45,6 +46,7 @@ func (n *node) runBehind(t *testing.T, body ident.Body, at relay.Relay, peer *no
 }
 
 func TestARelayedSessionGivesWayToADirectOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	at, stopRelay := startRelay(t)
 	a, b, open := apart(t, at)

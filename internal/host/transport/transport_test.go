@@ -219,6 +219,7 @@ func TestACutIsNoticedFromBothSidesAndHeals(t *testing.T) {
 }
 
 func TestALinkThatDropsLargePacketsGoesDown(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := startImpaired(t)
 	_, onB, toB, _ := pair(t, kitchen, a, start(t))
@@ -230,6 +231,7 @@ func TestALinkThatDropsLargePacketsGoesDown(t *testing.T) {
 }
 
 func TestAnIdleSessionStaysUp(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	onA, _, _, _ := pair(t, kitchen, start(t), start(t))
 	onA.expectNothing(2500 * time.Millisecond)

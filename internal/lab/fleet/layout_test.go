@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func fullSize(scenario Scenario) *layout {
@@ -32,6 +33,7 @@ func describe(l *layout) (lines []string) {
 }
 
 func TestMachinesAgree(t *testing.T) {
+	testkit.Long(t)
 	for _, scenario := range []Scenario{Split, Churn} {
 		if !slices.Equal(describe(fullSize(scenario)), describe(fullSize(scenario))) {
 			t.Errorf("two layouts of one %s differ", scenario)

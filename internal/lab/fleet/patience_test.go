@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // calmHousehold is one whose members all hold, at the start of a run.
@@ -38,6 +39,7 @@ func TestOnlyAWaitAfterARebootExcusesAValueWithAMajorityUp(t *testing.T) {
 }
 
 func TestAWaitAfterARebootIsSeenPastAnOldAnswerAndASplit(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := calmHousehold(t)
 	h.outages = []outage{{site: h.members[0], how: severed, to: time.Minute}}

@@ -153,6 +153,7 @@ func TestOneHostEndsUpWithTheAddress(t *testing.T) {
 }
 
 func TestTheAddressLeavesALostHost(t *testing.T) {
+	testkit.Long(t)
 	playWithAddress(t, "long-pause", func(s *segment, _ story) {
 		for _, lose := range []func(*machine) heal{s.kill, s.handOver, func(m *machine) heal { return s.split(m) }, func(m *machine) heal { return s.pause(m, false) }} {
 			if s.settle(); !s.watchFor(30*time.Second, s.serves) {

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func serves(m *machine) bool { return m.process.member.Status().Majority }
@@ -79,6 +80,7 @@ func TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither(t *testing.T) {
 }
 
 func TestAVouchEndsADisputeWithAHolderThatHasLostItsData(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	requirePass(t, scripted(3, nil, func(w *world) {
 		w.becomeWitnesses()
@@ -100,6 +102,7 @@ func TestAVouchEndsADisputeWithAHolderThatHasLostItsData(t *testing.T) {
 }
 
 func TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	requirePass(t, scripted(3, nil, func(w *world) {
 		w.becomeWitnesses()

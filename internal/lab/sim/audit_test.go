@@ -8,10 +8,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/elections-put-off-comparison.md
 func TestHoldersCompareTheirContentsThoughTheLeadKeepsChanging(t *testing.T) {
+	testkit.Long(t)
 	const unnoticed = "the wrong contents have gone unnoticed"
 	t.Parallel()
 	restless := story{"wrong-contents-amid-elections", 3, 3, func(w *world) {
@@ -54,11 +56,13 @@ func playDispute(t *testing.T, then func(*world)) {
 
 // journal/bugs/holders-differ-unnoticed.md
 func TestADisputeIsReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	playDispute(t, func(*world) {})
 }
 
 func TestABodyStopsWhileItsOnlyTwoHoldersDiffer(t *testing.T) {
+	testkit.Long(t)
 	const goesOn = "the Body goes on with a state that may be wrong"
 	t.Parallel()
 	playDispute(t, func(w *world) {

@@ -6,10 +6,12 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Until their first round, all holders are one witness. A difference must still be found, and cost no sound holder its copy.
 func TestAHolderThatGoesWrongInABodysFirstSecondIsFound(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, choose := range map[string]func(*world) *machine{"leader": (*world).leader, "follower": (*world).follower} {
 		t.Run(name, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // A falsehood changes a greeting to one holder at home. It is given the replicas of that one and of the other.
@@ -59,6 +60,7 @@ func (w *world) requireUnharmed(home []*machine, during func()) {
 }
 
 func TestNoFalseGreetingOfTheBlindHolderStopsAWholeHome(t *testing.T) {
+	testkit.Long(t)
 	far := replica.Position{Term: 1 << 40, Index: 1 << 40}
 	for name, falsify := range map[string]falsehood{
 		"a fork":            func(g *msg.Greeting, _, _ uint64) { g.Forked = true },

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // largeValuesAcrossARemoval has large values of both secrets on just one holder at home and the blind one, and then loses the former.
@@ -62,6 +63,7 @@ func (w *world) largeValuesAcrossARemoval() {
 }
 
 func TestARemovedMemberLacksTheSecretOfLaterLargeValuesAndEarlierOnesStillOpen(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	played := story{sealedStory + "-removal", 3, 3, (*world).largeValuesAcrossARemoval}
 	for seed := range uint64(4) {

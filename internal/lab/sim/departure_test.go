@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAHostThatHasHandedOverGoesWithoutInterruptingItsHeirs(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	judged := 0
 	play := scripted(5, (*world).widenWindows, func(w *world) {

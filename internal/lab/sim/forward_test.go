@@ -60,6 +60,7 @@ func (w *world) requireNoBacklogAt(back *machine, backlog int64) {
 }
 
 func TestAReplicaThatNoCommitNeedsIsSentNoForwardedBacklog(t *testing.T) {
+	testkit.Long(t)
 	returnToADarkDisplay(t, func(w *world, back *machine, on heal, backlog int64) {
 		var readers []heal
 		for _, f := range w.readers[:len(w.workload.Outputs)] {
@@ -76,6 +77,7 @@ func TestAReplicaThatNoCommitNeedsIsSentNoForwardedBacklog(t *testing.T) {
 }
 
 func TestAReplicaThatCommitsNeedAppliesItsLogAfterTheDrain(t *testing.T) {
+	testkit.Long(t)
 	returnToADarkDisplay(t, func(w *world, back *machine, on heal, backlog int64) {
 		defer w.kill(without(w.holders(), w.leader(), back)[0])()
 		on()
@@ -87,6 +89,7 @@ func TestAReplicaThatCommitsNeedAppliesItsLogAfterTheDrain(t *testing.T) {
 }
 
 func TestALargeValueDoesNotWaitForAReplicaThatOnlySyncs(t *testing.T) {
+	testkit.Long(t)
 	returnToADarkDisplay(t, func(w *world, back *machine, on heal, _ int64) {
 		defer w.stall(w.readers[0])()
 		defer w.kill(without(w.holders(), w.leader(), back)[0])()

@@ -23,6 +23,7 @@ func devicesOnLinksOf(rate int) func(seed uint64) Result {
 
 // journal/bugs/broker-fills-narrow-links.md
 func TestBusyDevicesLeaveRoomForARecoveryOnNarrowLinks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	sample := *mqttSeeds
 	if testkit.Short() {

@@ -113,6 +113,7 @@ func (w *world) hearsOfTrouble() {
 }
 
 func TestAProgramHearsOfEachTroubleOnce(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for seed := range *newsSeeds {
 		if seed > 0 && testkit.Short() {

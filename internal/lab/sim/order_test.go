@@ -18,6 +18,7 @@ var orderSeeds = flag.String("order", "", "the seeds of TestOneOrder, as FIRST-L
 
 // See journal/one-test.md.
 func TestOneOrder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	first, last := uint64(1), uint64(60)
 	if testkit.Short() {

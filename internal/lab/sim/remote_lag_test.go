@@ -8,10 +8,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/slow-uplink-stalls-home.md.
 func TestARemoteHolderThatStaysBehindIsATrouble(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	requirePass(t, scripted(3, func(w *world) { w.lax, w.largeState = false, true; w.expectRemote() }, func(w *world) {
 		remote, laptop := w.addRemote()

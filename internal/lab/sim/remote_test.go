@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func withRemote(t *testing.T, play func(w *world, remote *machine)) {
@@ -23,6 +24,7 @@ func withRemote(t *testing.T, play func(w *world, remote *machine)) {
 }
 
 func TestARemoteHoldersLossAndReturnCostNoPlan(t *testing.T) {
+	testkit.Long(t)
 	withRemote(t, func(w *world, remote *machine) {
 		epoch := w.newest.Plan.Epoch
 		for _, lose := range []func(*machine) heal{w.kill, func(m *machine) heal { return w.pause(m, false) }} {
@@ -54,6 +56,7 @@ func TestTheLaxRollCallLearnsThatARemoteHolderIsAway(t *testing.T) {
 }
 
 func TestAPlanTellsOfARemoteHolderThatIsInTouchAndCannotSave(t *testing.T) {
+	testkit.Long(t)
 	withRemote(t, func(w *world, remote *machine) {
 		defer w.stallDisk(remote)()
 		w.await("a plan that has it away", 15*time.Second, func() bool { return len(w.newest.Plan.Away) == 1 })

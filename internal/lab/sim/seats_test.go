@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var seatSeeds = flag.Uint64("seat-seeds", 2, "how many seeds each story of the choice of holders plays")
@@ -114,6 +115,7 @@ func (w *world) shrinkToServer() (server *machine, laptops []*machine) {
 }
 
 func TestTheChoiceOfHoldersCanBeChangedBothWays(t *testing.T) {
+	testkit.Long(t)
 	playSeats(t, 3, 3, func(w *world) {
 		server, laptops := w.shrinkToServer()
 		w.rebootsAtNight(server, laptops...)
@@ -123,6 +125,7 @@ func TestTheChoiceOfHoldersCanBeChangedBothWays(t *testing.T) {
 }
 
 func TestWithOneSeatARemoteHolderIsAStandby(t *testing.T) {
+	testkit.Long(t)
 	playSeats(t, 3, 3, func(w *world) {
 		server, laptops := w.shrinkToServer()
 		remote := w.joinRemote()

@@ -3,10 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // No checkpoint trims the log here, so only the leader's choice can bring a snapshot.
 func TestAReturningHolderIsSentTheSmallerOfTheLogAndTheState(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for chunkBytes, wantsSnapshot := range map[int]bool{512: true, 1 << 20: false} {
 		adjust := func(w *world) {

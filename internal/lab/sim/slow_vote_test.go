@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // loseLeaderBesideSlowDisk requires a new leader's plan, after one campaign. Each sync of one holder takes from 1.01 to 1.69 s, which is no stall.
@@ -27,6 +28,7 @@ func loseLeaderBesideSlowDisk(t *testing.T, within time.Duration) {
 
 // The vote, the leader's first entry and its plan each take a sync, and may each wait for one that is under way.
 func TestAnElectionWaitsForAVoteThatIsSlowToBeSaved(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	loseLeaderBesideSlowDisk(t, 6*1690*ms)
 }
@@ -39,6 +41,7 @@ func TestALeaderIsReplacedSoonBesideAVerySlowDisk(t *testing.T) {
 }
 
 func TestAHolderWithAVerySlowDiskLetsAnotherLead(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for seed := range uint64(16) {
 		requirePass(t, scripted(5, func(w *world) { w.widenWindows() }, func(w *world) {

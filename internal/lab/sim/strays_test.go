@@ -108,6 +108,7 @@ func (w *world) saveRecordOn(m *machine) {
 }
 
 func TestAHostIsToldOfItsRemovalAfterManyMore(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	forgotten := story{"forgotten-member", 4, 4, func(w *world) {
 		m := w.follower()

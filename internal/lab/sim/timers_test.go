@@ -3,9 +3,12 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestTheTimeIsGuessedOnlyWhenNobodyHasKeptIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

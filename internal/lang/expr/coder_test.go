@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
 // In a chain, a variable is decoded into registers, and a result is encoded from them.
 func TestAnExpressionGivesTheSameFromRowToRow(t *testing.T) {
+	testkit.Long(t)
 	randomExpressions(func(text string) {
 		e, err := compile(text, Var{"value", sampleType})
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -207,6 +208,7 @@ func drawExpression(t *rapid.T, depth int) string {
 
 // Whatever the checker accepts gives a value of the type that it inferred, or a clean failure.
 func TestWellTypedExpressionsDoNotGoWrong(t *testing.T) {
+	testkit.Long(t)
 	rapid.Check(t, func(r *rapid.T) {
 		for range 100 {
 			outcome(t, drawExpression(r, 3))

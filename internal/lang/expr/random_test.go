@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // forms of each type. A capital letter after $ stands for an expression of that type.
@@ -58,6 +60,7 @@ var record = flag.Bool("record", false, "write testdata/outcomes.txt, which must
 
 // The file has a checksum of each outcome, from the evaluator of closures at commit 2bd4275.
 func TestRandomExpressionsGiveKnownOutcomes(t *testing.T) {
+	testkit.Long(t)
 	known, _ := os.ReadFile("testdata/outcomes.txt")
 	sums, got := strings.Fields(string(known)), []byte{}
 	randomExpressions(func(text string) {

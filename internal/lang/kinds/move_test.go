@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // movers gives, for each component, its block and all that it must emit. The inputs before and
@@ -49,6 +50,7 @@ func must[T any](v T, err error) T {
 }
 
 func TestEveryStatefulKindMovesBetweenRealHosts(t *testing.T) {
+	testkit.Long(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	start := func() *bodyline.Host {

@@ -66,6 +66,7 @@ func TestAShortTextCannotAskForMuch(t *testing.T) {
 }
 
 func TestTheMostComponentsFitTheBudget(t *testing.T) {
+	testkit.Long(t)
 	text := "const { known = [1, 2, 3] }\ninput \"m0\" { type = int }\n" +
 		times(9999, "map \"m#N\" {\nfrom = m#P\nto = contains(const.known, value) ? value * 2 + #N : max(value, 0)\n}\n")
 	checked, err := program.Compile("p.hcl", []byte(text), kinds.Builtin(), nil)

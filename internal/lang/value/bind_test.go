@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/quick"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 type shouted string
@@ -24,6 +26,7 @@ type plainItem struct {
 
 // Every Go value against every type, fitting or not, must fare exactly as its JSON would.
 func TestGoValuesFareAsTheirJSON(t *testing.T) {
+	testkit.Long(t)
 	type nested struct {
 		Items []plainItem `json:"items"`
 		Maybe *uint8      `json:"maybe"`

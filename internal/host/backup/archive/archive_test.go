@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/backup/place"
 	"github.com/hearthnet/bodyline/internal/lab/seaweed"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var (
@@ -59,6 +60,7 @@ func TestThinningKeepsDaysWeeksAndMonths(t *testing.T) {
 }
 
 func TestAWrongClockCostsOnePeriodAndNeverTheNewest(t *testing.T) {
+	testkit.Long(t)
 	right := thinned(days(400), year)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 100 {
@@ -104,6 +106,7 @@ func (r rotting) Put(ctx context.Context, name string, write func(io.Writer) err
 }
 
 func TestAPlaceGetsOnlyWholeBackupsAndLosesOnlyItsOwn(t *testing.T) {
+	testkit.Long(t)
 	for kind, where := range map[string]func(testing.TB) string{"folder": testing.TB.TempDir, "bucket": func(t testing.TB) string { return seaweed.Start(t) + "//a b+c//d/" }} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

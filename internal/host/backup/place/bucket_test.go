@@ -9,9 +9,12 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestOneOutageOfABucketHasOneReason(t *testing.T) {
+	testkit.Long(t)
 	in, err := Open("http://127.0.0.1/backups", Means{
 		Dial: func(context.Context, string) (net.Conn, error) { return nil, errors.New("it is down") },
 		Keys: func() (string, string, error) { return "a", "b", nil },

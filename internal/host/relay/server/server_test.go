@@ -52,6 +52,7 @@ func TestOnlyAnAdmittedHomeIsServed(t *testing.T) {
 }
 
 func TestStrangersTakeNothingFromCallersWithACredential(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has many loopback addresses")
@@ -87,6 +88,7 @@ func TestStrangersTakeNothingFromCallersWithACredential(t *testing.T) {
 
 // A limiter only ever delays, so a slow machine cannot fail this.
 func TestAHomeKeepsToItsRateAcrossItsCalls(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const perSecond = 256 << 10
 	s, at := startRelay(t, Config{Open: true, Rate: perSecond})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
@@ -45,6 +46,7 @@ func failsWith(t *testing.T, timeout, code, want string) {
 
 // The clock stands still, or on a busy machine the guest would reach its timeout first.
 func TestAModuleCannotEmitWithoutEnd(t *testing.T) {
+	testkit.Long(t)
 	// It emits until the word at 8 has counted to 1,200,000.
 	const count = "\x41\x08\x41\x08\x28\x02\x00\x41\x01\x6a\x36\x02\x00\x41\x08\x28\x02\x00\x41\x80\x9f\xc9\x00\x49"
 	synctest.Test(t, func(t *testing.T) {

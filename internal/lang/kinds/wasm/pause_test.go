@@ -27,6 +27,7 @@ func (p pausing) Emit(int, component.Value) {
 }
 
 func TestAPauseOfTheHostIsNotAModulesTimeout(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if os.Getenv("BODYLINE_TEST_PAUSE") == "" {
 		alone := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")

@@ -9,6 +9,7 @@ import (
 
 	old "github.com/eclipse/paho.mqtt.golang/packets"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
@@ -121,6 +122,7 @@ func (b *otherBroker) publish(payloads ...string) {
 }
 
 func TestQueuedTwinsOfAcknowledgedMessagesCountWhateverTheirFlags(t *testing.T) {
+	testkit.Long(t)
 	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
 		b.publish("1")
 		saveUntilTold(s, "acknowledgements confirmed")
@@ -132,6 +134,7 @@ func TestQueuedTwinsOfAcknowledgedMessagesCountWhateverTheirFlags(t *testing.T) 
 }
 
 func TestAMessageThatIsSentAgainCountsOnceWhateverItsFlags(t *testing.T) {
+	testkit.Long(t)
 	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
 		b.publish("1")
 		for range 3 {
@@ -146,6 +149,7 @@ func TestAMessageThatIsSentAgainCountsOnceWhateverItsFlags(t *testing.T) {
 }
 
 func TestATwinCountsOnceAQueueWithoutTheFirstHasEmptied(t *testing.T) {
+	testkit.Long(t)
 	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
 		b.publish("1")
 		s.SaveUntil("1")
@@ -161,6 +165,7 @@ func TestATwinCountsOnceAQueueWithoutTheFirstHasEmptied(t *testing.T) {
 
 // These are the same bytes as in TestAMessageThatIsSentAgainCountsOnceWhateverItsFlags.
 func TestATwinOfAMessageWhoseAcknowledgementWasNeverConfirmedIsAPossibleLoss(t *testing.T) {
+	testkit.Long(t)
 	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
 		b.publish("1")
 		s.SaveUntil("1")

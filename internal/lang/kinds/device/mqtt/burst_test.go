@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -16,6 +17,7 @@ import (
 
 // A stalled reader makes Mosquitto drop packets, which stay in flight: journal/bugs/mqtt-burst-comes-late.md.
 func TestABurstThatFillsTheConnectionComesWholeAndInOrder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "max_queued_messages 1000")
 	var stall sync.RWMutex
@@ -42,6 +44,7 @@ func stallable(t *testing.T, broker *testbroker.Broker, stall *sync.RWMutex) str
 }
 
 func TestOfABurstThatAlsoFillsTheQueueOnlyTheLostAreReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "max_queued_messages 100")
 	var stall sync.RWMutex
@@ -61,6 +64,7 @@ func TestOfABurstThatAlsoFillsTheQueueOnlyTheLostAreReported(t *testing.T) {
 }
 
 func TestManyRetainedMessagesAllCount(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "max_queued_messages 100")
 	broker.BurstOf(4000, "a/%d", 1, 3000)

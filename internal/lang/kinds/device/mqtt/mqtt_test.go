@@ -134,6 +134,7 @@ func TestANewSessionsMessagesAreNoRepeats(t *testing.T) {
 }
 
 func TestWhatTheBrokerDropsIsCounted(t *testing.T) {
+	testkit.Long(t)
 	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
 		s := listen(t, broker, url, `"b"`)
 		s.Stop()
@@ -158,6 +159,7 @@ func TestABurstFitsTheWindow(t *testing.T) {
 }
 
 func TestManyUnacknowledgedMessagesComeOnce(t *testing.T) {
+	testkit.Long(t)
 	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
 		s := listen(t, broker, url, "")
 		broker.Burst("a", 1, 3000)
@@ -262,6 +264,7 @@ func TestAnOutputRefusesABrokerThatHidesDenials(t *testing.T) {
 }
 
 func TestARetainedMessageCountsIfItChanged(t *testing.T) {
+	testkit.Long(t)
 	for mode, want := range map[string][]string{"changed": {"0", "1", "0"}, "first": {"0", "1"}, "always": {"0", "0", "1", "0"}} {
 		t.Run(mode, func(t *testing.T) {
 			broker, s := subscribed(t, `type = int ; qos = 0 ; retained = "`+mode+`"`)

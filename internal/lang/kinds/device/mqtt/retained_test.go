@@ -386,6 +386,7 @@ func TestTheFirstReplayAfterAnEditIsJudgedByTheOldSetting(t *testing.T) {
 }
 
 func TestAnEditOfWhichRetainedMessagesCountRepeatsNoneOfVeryMany(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const topics = 4097
 	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {

@@ -115,6 +115,7 @@ func TestABrokerThatCrashesBackRepeatsNothing(t *testing.T) {
 }
 
 func TestAQueueBehindAnEarlierConnectionsVersionIsNotRepeatedAfterACrash(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
 	s := listen(t, broker, broker.URL, "")

@@ -27,6 +27,7 @@ func TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart(t *testing.T) {
 }
 
 func TestAnAnswerThatStillGrowsAtTheTimeoutFails(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r, _ := shellRig(t, "3s", `while [ -d "$0" ] && printf 1; do sleep 0.3; done &`)
 	rig.Mentions(t, r.Expect("", "failed"), "had not finished printing")

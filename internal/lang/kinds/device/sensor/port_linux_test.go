@@ -31,6 +31,7 @@ func awaitRaw(t *testing.T, port *testkit.Port) {
 }
 
 func TestAPortThatIsSendingLosesItsFirstLine(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { ; file = "port" ; type = float ; baud = 9600 ; }`)
 	port := plug(r)
@@ -50,6 +51,7 @@ func TestAPortThatIsSendingLosesItsFirstLine(t *testing.T) {
 }
 
 func TestAQuietPortGivesEveryByteAndEchoesNone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { file = "port" }`)
 	port := plug(r)
@@ -69,6 +71,7 @@ func TestAQuietPortGivesEveryByteAndEchoesNone(t *testing.T) {
 }
 
 func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { ; file = "port" ; type = int ; }`)
 	// A host that is held up hears the line within its first second, and drops it. The pause is repeated until it has been heard as one.

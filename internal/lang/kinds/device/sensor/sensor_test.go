@@ -19,6 +19,7 @@ import (
 var must = testkit.Must
 
 func TestOnlyANewlineEndsALine(t *testing.T) {
+	testkit.Long(t)
 	for ending, want := range map[string][]string{
 		"exit 1": {"1013.1", "error"}, "kill -9 $$": {"1013.1", "error"}, "exec >&-; sleep 60": {"1013.1", "error"},
 	} {
@@ -29,6 +30,7 @@ func TestOnlyANewlineEndsALine(t *testing.T) {
 }
 
 func TestACommandThatExitsWellIsStartedAgainUnlessItGaveNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; echo 1013.1"] ; type = float ; }`, t.TempDir())
 	rig.Mentions(t, r.Start().Finish(), "its output ended")
@@ -44,6 +46,7 @@ func TestTheFirstOutputOfARelayIsNotSavedInPart(t *testing.T) {
 }
 
 func TestACommandThatEndsItsLinesGivesNoHalfOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- && echo 215; printf 2"] ; type = int ; }`, t.TempDir())
 	rig.Mentions(t, r.Start().Finish(), "its output ended")
@@ -77,6 +80,7 @@ func TestAFailedReadingIsReportedAndADeadSensorGivenUp(t *testing.T) {
 }
 
 func TestACommandIsDeadThoughItsChildLives(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { command = ["sh", "-c", "sleep 60 & echo 1; exit 3"] }`)
 	rig.Mentions(t, r.Start().Finish(), "exit status 3")

@@ -56,6 +56,7 @@ func TestAReleasedJobOutlivesItsCommandsLease(t *testing.T) {
 }
 
 func TestAStopWaitsForAProgramThatOutlivesItsScript(t *testing.T) {
+	testkit.Long(t)
 	eachWay(t, func(t *testing.T, start func(Command) (*Process, error)) {
 		c, out := script(`sh -c "trap 'sleep 0.3; echo saved; exit' TERM; echo ready; while :; do sleep 0.05; done" 2>/dev/null; :`)
 		var end atomic.Pointer[time.Time]

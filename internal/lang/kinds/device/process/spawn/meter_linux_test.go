@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAConfinedCommandCannotLeaveItsBounds(t *testing.T) {
@@ -31,6 +33,7 @@ func TestAConfinedCommandCannotLeaveItsBounds(t *testing.T) {
 }
 
 func TestTheJobsAndTemporaryFilesOfOneBodyShareItsMemory(t *testing.T) {
+	testkit.Long(t)
 	if cannotConfineHere(t) {
 		return
 	}

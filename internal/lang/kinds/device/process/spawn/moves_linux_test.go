@@ -5,9 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders(t *testing.T) {
+	testkit.Long(t)
 	if cannotConfineHere(t) {
 		return
 	}

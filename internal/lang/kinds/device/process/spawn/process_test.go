@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func must(t testing.TB, err error) {
@@ -110,6 +112,7 @@ func TestKillEndsChildrenInOtherGroups(t *testing.T) {
 
 // journal/bugs/stopped-job-ends-a-wait.md. The bystanders make stopping take long enough for the shell to act.
 func TestAKilledShellDoesNotSeeItsJobStop(t *testing.T) {
+	testkit.Long(t)
 	eachWay(t, func(t *testing.T, start func(Command) (*Process, error)) {
 		for range 10 {
 			c, out := script(`for i in $(seq 100); do sleep 500 & done; bash -c 'set -m; sleep 500 & echo ready; wait; echo next'`)
