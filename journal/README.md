@@ -160,5 +160,6 @@ today's are in [performance](../docs/performance.md).
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Checking the shortcuts](checking-shortcuts.md) | Each second form is run beside the plain one, and altered records go through a real ledger. |
 | [Waits and hangs](waits.md) | Which waits are fixed, what was tried for the others, and the unexplained events played again. |
+| [Unexplained events](unexplained.md) | What was seen once or twice, and whose cause was never shown. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |
 | [Quick tests](quick-tests.md) | Plain `go test` skips the long ones, and tests of real hosts have a package for each topic. |

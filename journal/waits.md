@@ -1,7 +1,7 @@
 # Waits and hangs
 
 **Of the waits that were known at `776ca872`, some are fixed, and most of those that break the 5 seconds are not.** This entry lists each, with what was tried.
-Every wait in the second table has a row in [the known issues](../docs/known-issues.md).
+Every wait in the second table is in [the known issues](../docs/known-issues.md).
 
 ## Fixed
 
