@@ -274,3 +274,15 @@ func TestSensorFollowsAPipeAcrossWriters(t *testing.T) {
 	s.Save(3)
 	rig.Equal(t, r.Emitted, "1", "error", "3")
 }
+
+// See journal/bugs/returning-sensor-joins-two-lines.md.
+func TestASensorThatCouldNotHearOfOtherReadersWaitsAndTakesNothing(t *testing.T) {
+	r, write := withWriter(t)
+	write("1\n")
+	undo := sensor.UseUpWatches()
+	err := r.Start().Finish()
+	if undo(); err == nil || !strings.Contains(err.Error(), "max_user_instances") {
+		t.Errorf("the sensor ended with %v", err)
+	}
+	r.Start().SaveUntil("1")
+}

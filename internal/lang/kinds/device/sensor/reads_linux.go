@@ -7,18 +7,20 @@ import (
 )
 
 // readWatch hears from the kernel of each read of a file, by any process. Unlike a lock, that news outlasts the reader.
-type readWatch struct {
-	// fd is negative if the system has no watch to spare.
-	fd int
+type readWatch struct{ fd int }
+
+var inotifyInit = unix.InotifyInit1
+
+func newReadWatch() (readWatch, error) {
+	fd, err := inotifyInit(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		err = fmt.Errorf("cannot watch for other readers, which would tear its lines; raise the sysctl fs.inotify.max_user_instances: %w", err)
+	}
+	return readWatch{fd}, err
 }
 
-func watchReads(file uintptr) readWatch {
-	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
-	if err != nil {
-		return readWatch{-1}
-	}
-	_, _ = unix.InotifyAddWatch(fd, fmt.Sprint("/proc/self/fd/", file), unix.IN_ACCESS) // If that fails, it hears nothing.
-	return readWatch{fd}
+func (w readWatch) add(file uintptr) {
+	_, _ = unix.InotifyAddWatch(w.fd, fmt.Sprint("/proc/self/fd/", file), unix.IN_ACCESS) // If that fails, it hears nothing.
 }
 
 // heard reports whether the file has been read since the last call. The kernel joins all those reads into one event.

@@ -3,6 +3,8 @@ package sensor
 // rivals knows nothing of a port's other readers here.
 type rivals struct{}
 
+func newRivals() (*rivals, error) { return new(rivals), nil }
+
 func (*rivals) around(_ uintptr, read func() bool) (torn bool) {
 	read()
 	return false

@@ -21,18 +21,20 @@ type rivals struct {
 	reads   readWatch
 }
 
-func (r *rivals) close() {
-	if r.since != 0 {
-		r.reads.close()
-	}
+func newRivals() (*rivals, error) {
+	reads, err := newReadWatch()
+	return &rivals{reads: reads}, err
 }
+
+func (r *rivals) close() { r.reads.close() }
 
 // around makes a read, which says whether it got bytes. It reports whether another host may have taken some just before those.
 func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
 	began := machineTime()
 	if r.since == 0 {
 		lock(fd, unix.F_RDLCK, 0, 1)
-		r.since, r.present, r.reads = began, isLocked(fd, 0, 0), watchReads(fd)
+		r.since, r.present = began, isLocked(fd, 0, 0)
+		r.reads.add(fd)
 	}
 	lock(fd, unix.F_RDLCK, began, 0)
 	beside := isLocked(fd, 0, 0)

@@ -67,17 +67,23 @@ func holdTap(path string, info fs.FileInfo, baud int) (*tap, error) {
 		return slices.IndexFunc(taps.open, func(t *tap) bool { return os.SameFile(t.info, info) && t.failure() == nil })
 	}
 	if find() < 0 {
+		others, err := newRivals() // This comes first, since opening resets some boards.
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		taps.Unlock() // opening may hang
 		file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK|syscall.O_NOCTTY, 0)
 		if taps.Lock(); err != nil {
+			others.close()
 			return nil, err
 		}
 		if find() < 0 {
 			t := &tap{file: file, info: info, baud: baud, holds: 1}
 			t.changed.L, taps.open = &t.mu, append(taps.open, t)
-			go func() { t.fail(t.read()) }()
+			go func() { t.fail(t.read(others)) }()
 			return t, nil
 		}
+		others.close()
 		_ = file.Close()
 	}
 	for _, t := range taps.open {
@@ -206,13 +212,12 @@ func (t *tap) wanted() bool {
 }
 
 // read delivers lines until the file fails. While nobody wants them, they wait in the pipe.
-func (t *tap) read() error {
+func (t *tap) read(others *rivals) error {
+	defer others.close()
 	raw, err := t.file.SyscallConn()
 	if err != nil {
 		return err
 	}
-	var others rivals
-	defer others.close()
 	var port bool
 	var first []byte
 	if closed := raw.Control(func(fd uintptr) {
