@@ -28,5 +28,23 @@ A reviewer suspected that entries are emptied before the frame that trims them i
 **Still open.** If something else goes on taking whatever a start frees, the reserve is soon gone, and the store does not open. Giving it back in pieces would only put that off by a few starts, and leave each less room to compact in.
 Only a store that writes in place could go on, and Pebble does not. `TestAStoreThatNeedsEveryByteTakesTheRecordThatWouldFreeSome` is marked to fail.
 
-**A regression.** Since `3d21f0ac`, a copy's sorted rows go straight into tables, and a start empties only files of large values. So half a copy gives no room back, and a store whose reserve is spent does not open beside it.
-The test above missed that, because the same commit reversed its rows to keep them in the journal. An independent tester (a model) found it, and `TestAStoreWhoseReserveIsSpentOpensBesideHalfACopy` is marked to fail.
+## Half a copy in tables
+
+From `3d21f0ac` on, a copy's sorted rows went straight into tables, and a start emptied only files of large values. So half a copy gave no room back, and a store whose reserve was spent did not open beside it.
+The test above missed that, because the same commit reversed its rows to keep them in the journal. An independent tester (a model) found it.
+
+**Fix.** A start also replaces each table whose keys are all scraps by a table without keys (`store/hollow_tables.go`). That frees half a copy of small values too, which no release did.
+The table is renamed first, then cut, and then replaced, and any later start finishes that. Compactions wait until the scraps are deleted, since one could otherwise remove the only sign that the copy has gaps.
+
+| Option | Why not, on paper |
+|---|---|
+| Cut the table to nothing, as a file of values is | Pebble reads every table for its statistics. To show it an empty one instead would hide a table that damage has cut. |
+| Ingest large values as files of their own | Pebble 2.1 cannot. |
+| Excise the range | That needs a store that is open for writing, which is what lacks room. |
+| A table with a hole, of the same length | It would keep Pebble's check of sizes, but frees nothing on exFAT. |
+
+**What failed.** Pebble's check of sizes must be off beside such a table, so the store makes its own. The first version ignored the error of `SSTables`, which a comment elsewhere said could not come, and so opened with a table missing. The test of damage caught that.
+
+**Cost.** `3b4e5495` takes such a table for damage. So go back to it only once a host that was started on a full disk has its room again, by when a compaction has removed the table.
+
+**Tests.** `TestAStoreWhoseReserveIsSpentOpensBesideHalfACopy` failed before. Others cut the power before each write of such a start, and damage each table beside the emptied ones.

@@ -59,6 +59,8 @@ type database struct {
 	// hollowed is set while any of the files in hollow, which were found emptied, is left. No compaction may then read values.
 	hollowed atomic.Bool
 	hollow   []string
+	// withheld has compactions begin after the first commit, which deletes the scraps. They could remove the last sign that those have gaps.
+	withheld bool
 
 	worthReclaiming uint64
 	reclaims        sync.WaitGroup
@@ -75,13 +77,23 @@ func createDatabase(files *watchedFS, dir string, opts Options, first stamp) err
 }
 
 func openDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebble.Options)) (*database, stamp, error) {
-	db, err := startDatabase(files, dir, opts, func(o *pebble.Options) { o.ErrorIfNotExists = true; adjust(o) })
+	empty, err := emptyTables(files, dir)
+	if err != nil {
+		return nil, stamp{}, readFailure(err)
+	}
+	db, err := startDatabase(files, dir, opts, func(o *pebble.Options) {
+		o.ErrorIfNotExists, o.DisableConsistencyCheck = true, len(empty) > 0
+		adjust(o)
+	})
 	if err != nil {
 		return nil, stamp{}, readFailure(err)
 	}
 	db.flushed.Store(true)
 	var last stamp
-	if err = db.findBlobs(files, dir); err == nil {
+	if err = db.findBlobs(files, dir); err == nil && len(empty) > 0 {
+		err = db.findTables(files, dir, empty)
+	}
+	if err == nil {
 		last, err = db.lastStamp()
 	}
 	if err != nil {
@@ -189,8 +201,13 @@ func (db *database) lastStamp() (stamp, error) {
 
 // commit stamps and syncs a batch. Only one goroutine may be in it.
 func (db *database) commit(batch *pebble.Batch, at stamp) error {
-	db.startCompacting()
-	db.awaitCompactions()
+	if db.withheld {
+		db.withheld = false
+		defer db.startCompacting()
+	} else {
+		db.startCompacting()
+		db.awaitCompactions()
+	}
 	db.commits++
 	_ = batch.Set(stampKey, binary.LittleEndian.AppendUint64(at.append(nil), db.commits), nil)
 	_ = batch.Merge(tallyKey, binary.LittleEndian.AppendUint64(nil, 1), nil)

@@ -20,7 +20,7 @@ import (
 // A copy of a state is long runs of ascending keys where there were none. Such a run is written once, as a table. Through
 // the journal, a flush and a compaction it would be written three times, with 15 syncs for each MiB. See journal/cards.md.
 
-// ingestRoom must be free for that. On a disk that fills, only files of large values can be emptied to open the store.
+// ingestRoom must be free for that.
 const ingestRoom = 4 * headroom
 
 // ingesting has an ingestion wait for a flush that it needs. Pebble would otherwise name its tables in a journal, and removeLeftovers would not know of them.

@@ -153,6 +153,9 @@ func (s *Store) openFiles(adjust func(*pebble.Options)) (err error) {
 	if s.log, log, err = openSegmentLog(s.fs, s.path(currentName, logName), s.opts); err != nil {
 		return fmt.Errorf("log: %w", err)
 	}
+	if err := s.finishHollowing(); err != nil {
+		return fmt.Errorf("state: %w", err)
+	}
 	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts, ingesting(adjust)); err != nil {
 		return fmt.Errorf("state: %w", err)
 	}

@@ -238,7 +238,7 @@ func (s *Store) scraps() (deletions []*stateWrite, err error) {
 	return deletions, err
 }
 
-// hollow empties each of Pebble's files of large values that a reading of everything but the scraps does not open.
+// hollow empties each of Pebble's files of large values that a reading of everything but the scraps does not open, and the tables of scraps.
 // They stay, since Pebble lists them, and deleteScraps sees to it that they are never read.
 func (s *Store) hollow(reads *notingFS, journals []string) error {
 	// What hides an older value must not be lost in a power cut.
@@ -260,7 +260,7 @@ func (s *Store) hollow(reads *notingFS, journals []string) error {
 			err = errors.Join(err, s.truncate(path, 0))
 		}
 	}
-	return err
+	return errors.Join(err, s.hollowTables(deletions))
 }
 
 func (s *Store) readAllBut(deletions []*stateWrite) (err error) {
