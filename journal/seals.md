@@ -66,6 +66,11 @@ The passes are not renewed. These designs were only argued:
 |---|---|
 | Derive each pass from the count of removals too | A member must still open the base and entries that were sealed before, so the old pass goes on working. It can be refused only after a new base, and never by a member that has slept since before the removal. |
 | Each envelope proves that it knows the secrets, and a member requires the newest that it has | That would do for views and bases. But a new leader sends entries before it has applied the renewal, and a member that had applied it could then never fetch those. It needs a second record, and a leader that waits for its own state. |
+| Require that proof of views alone | It would pass the marked test and close nothing, since a forged entry can let the member back in just as well. |
+| The leader signs each envelope, and a member refuses a signer that it knows to be removed | A member can know of the removal from a view while its log still lacks entries that the removed member sealed as a rightful leader. It must take those, so the signature needs a bound in the log that a view can carry. |
+
+So the bug stays. Each whole design changes which entries a member may fetch, where a mistake leaves a home without a leader when the remote holder is all that it has.
+None can protect a member that has slept since before the removal, since all that it trusts is what the removed member knew too.
 
 ## Evidence
 

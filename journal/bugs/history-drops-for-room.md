@@ -82,6 +82,8 @@ So its timers never fired, and an unrelated smoke alarm was refused for ever. Mo
 A third attempt must keep room for each stored value's way out from the moment that it is let in.
 
 **Still open.** What a program makes can pass the allowance before its components are paused. So can the broker's copies: one message of 200 KB that twelve `mqtt_in`s read took 2.4 MB.
+A client's message could be weighed with its copies, and refused. But that one came from the program's own `mqtt_out`, and to hold that back is the same stop, in a loop through the broker.
+Both stay until room can be kept for a value's way out, which needs a bound on what each kind can make of a value. Nothing declares one, and both attempts without it stopped a Body for good.
 
 **Tests.** `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` and `TestAMessageThatManyInputsReadStaysWithinAShareOfDisk` are marked to fail. `TestADelayThatFillsAShareOfDiskEmptiesItAgain` guards against that stop.
 
