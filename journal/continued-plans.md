@@ -63,12 +63,14 @@ So each part notes what its timers were in the log, until it is saved, and the n
 Asking the leader for the doubtful timers would have needed a new message, and a round trip.
 
 **What is left.** A built-in expression is made again, but its count of steps bounds it to a fraction of a second on a common processor. A call that read the time is made once more if quick calls shared its errand, or the step before it is not known to be saved.
-A deploy restarts everything. Timers are read again if another host has worked for the component, or if an election comes while the runner's first step is on its way, or before it has had a deploy's present values.
+A deploy restarts everything. Timers are read again if another host has worked for the component, or if an election comes before the runner's plan is known to be saved, or before it has had a deploy's present values.
 
 **Tests.** `TestASlowCallEndsThoughEachIsOvertakenByAPlan`, `TestManyTimersAreReadThoughPlansKeepComing` and the simulator's `TestSlowCallsEndThoughEveryPlanRestartsTheRunners` failed before.
 `TestTimersThatAreTakenOverAreThoseOfTheLog` loses steps at random. The runner's and the simulator's quick tests also passed once with the bound of 2,048 set to 1.
 
-## A call that ends late
+## A call that ended late
 
-With an election every 3 s, seed 1 of `TestSlowCallsEndThoughEveryPlanRestartsTheRunners` ends its three calls after 36 to 38 s, where other schedules take under 27. That is about one call's length more, so one probably starts again.
-It has failed since `ac5dced1`, which builds a program before its deploy and so shifts the schedule. One more question to the Body each turn makes it pass, so the race may be older. It is untraced, and that seed is marked to fail.
+With an election every 3 s, seed 1 of `TestSlowCallsEndThoughEveryPlanRestartsTheRunners` ended its three calls about 10 s late, since the one that takes too long was made twice.
+Its failure counts only if the step before it is known to be saved. The next runner could see that from the account's version, but only if the old epoch's number had not gone to another plan, and the one proof of that was a saved step.
+A runner whose only step met an election had none. The member's own view says whether a plan is saved, so that is now passed on too. Sixty seeds of both disturbances pass.
+`ac5dced1` had only shifted the schedule.

@@ -4,7 +4,9 @@ package runner
 // still right if no other epoch and no deploy came between, and the log has every part that its unit made.
 // See journal/input-cost.md. It also has the units that leave a running call, or many timers.
 type Estate struct {
-	epoch  uint64
+	epoch uint64
+	// saved is set if that epoch's plan is known to be in the log. Until then a later leader may give its number to another.
+	saved  bool
 	states map[int]bequest // by component
 	units  map[int]*unit
 }
@@ -24,7 +26,7 @@ type bequest struct {
 
 // Leave ends the Runner. It leaves no state unless a step was saved, since another plan could still take the number of its epoch.
 func (r *Runner) Leave() Estate {
-	estate := Estate{r.Plan.Epoch, map[int]bequest{}, map[int]*unit{}}
+	estate := Estate{r.Plan.Epoch, r.savedSteps > 0, map[int]bequest{}, map[int]*unit{}}
 	r.left = true
 	for c, u := range r.units {
 		if u == nil {
@@ -41,8 +43,8 @@ func (r *Runner) Leave() Estate {
 	return estate
 }
 
-// Through returns the Estate of a Runner that later plans, up to an epoch, had left at work.
-func (e Estate) Through(epoch uint64) Estate { return Estate{epoch, e.states, e.units} }
+// Through returns the Estate of a Runner that was at work up to an epoch whose plan is saved.
+func (e Estate) Through(epoch uint64) Estate { return Estate{epoch, true, e.states, e.units} }
 
 // Serves reports whether the Estate may be of use in an epoch, or later.
 func (e Estate) Serves(epoch uint64) bool { return epoch <= e.epoch+1 || len(e.units) > 0 }
@@ -51,8 +53,7 @@ func (e Estate) Serves(epoch uint64) bool { return epoch <= e.epoch+1 || len(e.u
 func (u *unit) takeOver(estate Estate) {
 	r := u.runner
 	if old := estate.units[u.index]; old != nil && old.runner.graph.Hash == r.graph.Hash && old.runner.deployedIn == r.deployedIn && u.instance.Err == nil {
-		// Only a later leader can have given the old epoch's number to another plan.
-		alone := estate.epoch+1 == r.Plan.Epoch && (old.runner.savedSteps > 0 || old.runner.Plan.Term == r.Plan.Term)
+		alone := estate.epoch+1 == r.Plan.Epoch && (estate.saved || old.runner.Plan.Term == r.Plan.Term)
 		if alone && u.version == old.nextVersion() { // The log has all its parts, though it was not told so.
 			old.composedAt = progress{}
 		}

@@ -64,7 +64,10 @@ func (w *Worker) Stop() {
 // begin replaces the work.
 func (w *Worker) begin(next work) {
 	if w.close(); w.runner != nil {
-		w.estate, w.lastCredit = w.runner.Leave().Through(w.latest.Epoch), steps{window: w.steps.window, room: w.steps.room}
+		w.estate, w.lastCredit = w.runner.Leave(), steps{window: w.steps.window, room: w.steps.room}
+		if w.saved {
+			w.estate = w.estate.Through(w.latest.Epoch)
+		}
 	}
 	w.work = next
 }
@@ -73,6 +76,8 @@ func (w *Worker) begin(next work) {
 type work struct {
 	// plan has the epoch in which the runner starts, and latest is the last that has left it at work.
 	plan, latest *view.Plan
+	// saved is set once a view has had latest.
+	saved bool
 	// start waits for the program and the time, and watches and held, if not nil, with it.
 	start   []byte
 	earlier map[int]handover.Built
@@ -103,8 +108,8 @@ func (w *Worker) FollowPlan(view *view.View) {
 	case plan == nil:
 	case view.Plan.RunnersEpoch() > plan.Epoch || view.Program != plan.Program:
 		w.begin(work{})
-	case view.Plan.Continues == plan.Epoch && view.Plan.Term == plan.Term:
-		w.latest = &view.Plan
+	case view.Plan.RunnersEpoch() == plan.Epoch && view.Plan.Term == plan.Term:
+		w.latest, w.saved = &view.Plan, true
 	}
 	if !w.estate.Serves(view.Plan.Epoch) || !view.Plan.Employs(w.member.Self) {
 		w.estate = runner.Estate{}
@@ -121,7 +126,7 @@ func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 	if w.ahead = nil; plan.RunnersEpoch() == epoch && plan.Program == view.Program {
 		first := *plan // News of a plan that continues it can overtake a start.
 		first.Epoch = epoch
-		w.begin(work{plan: &first, latest: plan, start: start, steps: w.firstCredit(from)})
+		w.begin(work{plan: &first, latest: plan, saved: plan.Epoch == view.Plan.Epoch && plan.Term == view.Plan.Term, start: start, steps: w.firstCredit(from)})
 		w.leaderStream = from
 		w.completeStart()
 		w.member.WakeAt(w.member.Now)

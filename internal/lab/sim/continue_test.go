@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
-	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // withPhone deploys a branch, and plays with a member that holds and runs nothing.
@@ -95,37 +92,26 @@ map "rover" {
 		"elections": func(w *world, _ *machine, _ int) { w.after(time.Second, w.kill(w.leader())) },
 		"moves":     func(w *world, phone *machine, turn int) { w.offer(phone, []string{"desk", "spare"}[:2-turn%2]...) },
 	} {
-		for seed := range uint64(2) {
-			t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
-				t.Parallel()
-				if seed > 0 && testkit.Short() {
-					t.Skip("a short run plays one seed")
-				}
-				if name == "elections" && seed == 1 && known.Bug(t, "three slow calls have come to") { // See journal/continued-plans.md.
-					return
-				}
-				result := scripted(4, (*world).widenWindows, func(w *world) {
-					phone, restarts := without(w.members(), w.holders()...)[0], map[uint64]bool{}
-					w.offer(phone, "desk")
-					edited, err := w.extend(w.opening(), branch)
-					w.must(err)
-					w.command(record.Command{Deploy: &record.Deploy{Program: edited}}, func(record.Result) {})
-					for turn := range 12 {
-						w.wait(3 * time.Second)
-						restarts[w.newest.Plan.RunnersEpoch()] = true
-						disturb(w, phone, turn)
-					}
-					if slow := w.ask(body.Question{Traffic: true}).Traffic["slow"]; slow.Out != 2 || slow.Failed != 1 || len(restarts) < 12 {
-						w.fail("three slow calls have come to %+v after 36 s and %d restarts", slow, len(restarts))
-					}
-					w.offer(phone, "desk", "spare")
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireSeeds(t, 4, scripted(4, (*world).widenWindows, func(w *world) {
+				phone, restarts := without(w.members(), w.holders()...)[0], map[uint64]bool{}
+				w.offer(phone, "desk")
+				edited, err := w.extend(w.opening(), branch)
+				w.must(err)
+				w.command(record.Command{Deploy: &record.Deploy{Program: edited}}, func(record.Result) {})
+				for turn := range 12 {
 					w.wait(3 * time.Second)
-				})(seed)
-				if result.Failure != "" {
-					t.Error(result.Failure)
+					restarts[w.newest.Plan.RunnersEpoch()] = true
+					disturb(w, phone, turn)
 				}
-			})
-		}
+				if slow := w.ask(body.Question{Traffic: true}).Traffic["slow"]; slow.Out != 2 || slow.Failed != 1 || len(restarts) < 12 {
+					w.fail("three slow calls have come to %+v after 36 s and %d restarts", slow, len(restarts))
+				}
+				w.offer(phone, "desk", "spare")
+				w.wait(3 * time.Second)
+			}))
+		})
 	}
 }
 
