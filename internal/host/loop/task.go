@@ -12,6 +12,7 @@ type Task struct {
 	*Job
 	yield func(struct{}) bool
 	done  chan struct{}
+	aside bool
 }
 
 // Go starts a Task. It runs after the ordinary jobs of a pass and their flushes, but before the late ones,
@@ -56,12 +57,17 @@ func (t *Task) Sleep(d time.Duration) {
 	}
 }
 
-// Aside calls a function that may block, on another goroutine. A nil Task just calls it.
+// IsAside reports whether the caller runs off the loop, where it may block but not Wait. A nil Task always does.
+func (t *Task) IsAside() bool { return t == nil || t.aside }
+
+// Aside calls a function that may block, on another goroutine. The way back takes a pass of the loop.
 func (t *Task) Aside(f func()) {
-	if t == nil {
+	if t.IsAside() {
 		f()
 		return
 	}
+	t.aside = true
+	defer func() { t.aside = false }()
 	var returned atomic.Bool
 	go func() {
 		f()

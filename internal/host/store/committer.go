@@ -131,24 +131,35 @@ func (c *committer[T]) leave() bool {
 
 func (c *committer[T]) run() {
 	for c.takeGroup() {
+		size := 0
 		for _, j := range c.group {
-			if !j.barrier {
+			if size += j.size; !j.barrier {
 				c.work = append(c.work, j.work)
 			}
 		}
-		var err error
-		if len(c.work) > 0 {
-			err = c.commit(c.work)
+		// A group that is too large for a direct write has several steps that block. Were each to go aside by itself,
+		// an overloaded host would wait for as many passes of its loop, and take its disk for stalled.
+		if size >= maxDirectFrame {
+			c.task.Aside(c.commitGroup)
+		} else {
+			c.commitGroup()
 		}
-		for _, j := range c.group {
-			if j.done != nil {
-				j.done(err)
-			}
-		}
-		clear(c.group)
-		clear(c.work)
-		c.group, c.work = c.group[:0], c.work[:0]
 	}
+}
+
+func (c *committer[T]) commitGroup() {
+	var err error
+	if len(c.work) > 0 {
+		err = c.commit(c.work)
+	}
+	for _, j := range c.group {
+		if j.done != nil {
+			j.done(err)
+		}
+	}
+	clear(c.group)
+	clear(c.work)
+	c.group, c.work = c.group[:0], c.work[:0]
 }
 
 // takeGroup moves the next jobs to c.group, or reports that the goroutine must end.

@@ -75,7 +75,7 @@ func (l *segmentLog) persist(f *frame) error {
 			return err
 		}
 	}
-	if d.writer == nil || f.offset%d.sector != 0 || f.size()+d.sector > maxDirectFrame {
+	if d.writer == nil || d.task.IsAside() || f.offset%d.sector != 0 || f.size()+d.sector > maxDirectFrame {
 		return l.aside(func() error { return l.writeCached(f) })
 	}
 	sectors := append(f.append(d.writer.buffer()), l.table...)

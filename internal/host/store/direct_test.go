@@ -85,6 +85,24 @@ func TestASmallAppendWritesOneSectorAndOneForItsEndMark(t *testing.T) {
 	})
 }
 
+// Each return to the loop takes a pass, which on an overloaded host is far longer than the write.
+func TestALargeAppendIsSavedAndAnsweredWithoutReturningToTheLoop(t *testing.T) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		s := mustOpen(t, testDir, inSectors(t, opts))
+		for index, size := range []int{100, maxDirectFrame, maxDirectFrame, 100} {
+			aside := make(chan bool)
+			s.Share(0).Log.Append(batchOf(uint64(index+1), 1, size), func(err error) { aside <- err == nil && s.log.direct.task.IsAside() })
+			if got := <-aside; got != (size == maxDirectFrame) {
+				t.Errorf("an append of %d bytes was saved and answered off the loop: %v", size, got)
+			}
+		}
+		entries, err := s.Share(0).Log.Entries(1, 5, 4*maxDirectFrame)
+		if err != nil || len(entries) != 4 {
+			t.Errorf("the log has %d entries: %v", len(entries), err)
+		}
+	})
+}
+
 func TestAStalledDiskWritesNothingAndLeavesTheLoopFree(t *testing.T) {
 	withSmallFiles(t, func(t *testing.T, opts Options) {
 		opts = inSectors(t, opts)

@@ -243,8 +243,12 @@ func (l *segmentLog) adopt(f *frame) {
 	}
 	l.last = f.withoutRecords()
 	l.mu.Unlock()
-	for l.newest = f.newest; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
-		l.direct.task.Aside(func() { l.files.retire(l.oldest) })
+	if l.newest = f.newest; l.oldest < f.oldest {
+		l.direct.task.Aside(func() {
+			for ; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
+				l.files.retire(l.oldest)
+			}
+		})
 	}
 	if len(l.files.spares) > 0 && l.files.fs.lastFree.Load() < tightRoom {
 		l.direct.task.Aside(l.files.shed)
