@@ -13,7 +13,7 @@ import (
 const canvassPause = 25 * time.Millisecond
 
 var errUnconfirmed = api.Errorf(body.Unavailable,
-	"this host cannot reach most of the holders, so the credential may have been revoked; run the command on the host itself, with --dir")
+	"this host cannot reach most of the holders, or one has a removal that is not saved yet, so the credential may have been revoked; run the command on the host itself, with --dir")
 
 // Confirm checks ctx's caller against what the other members know. It is for requests that no leader judges,
 // since this member may have slept through a revocation. The host's own key needs no such check.

@@ -87,7 +87,7 @@ func (h *household) conclude(ctx context.Context) {
 		h.checker.Report(history.Stuck, "it did not become whole: %v", err)
 		return
 	}
-	h.plans = h.readChain(ctx)
+	h.plans, h.whole = h.readChain(ctx), true
 	h.countPlans(h.plans)
 	if len(h.outages) > 0 || h.starveClass() != fed {
 		digest.sample(plansInAll, int64(status.Epoch-h.epoch))
@@ -98,7 +98,8 @@ func (h *household) conclude(ctx context.Context) {
 }
 
 // close gives the verdict.
-func (h *household) close() {
+func (h *household) close() ending {
+	end := ending{at: h.run.now(), owed: h.checker.Outstanding()}
 	if h.client != nil {
 		h.client.Close()
 	}
@@ -108,4 +109,6 @@ func (h *household) close() {
 		summary.First[i].Detail = fmt.Sprintf("Body %d (%.12s): %s", h.number, h.id, summary.First[i].Detail)
 	}
 	h.run.digest.add(summary)
+	end.owed = max(end.owed, summary.Unknown)
+	return end
 }

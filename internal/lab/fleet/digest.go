@@ -37,6 +37,7 @@ const (
 	rebootWaitTime   figure = "reboot wait"
 	vouches          figure = "vouches"
 	machineBusy      figure = "machine busy"
+	admitTime        figure = "admit"
 	replaceTime      figure = "replace"
 	leaveTime        figure = "leave"
 	formTime         figure = "form"
@@ -76,6 +77,8 @@ type Digest struct {
 	Counts  map[figure]int64
 	Spreads map[figure]*lab.Histogram
 	Summary history.Summary
+	// Accounts describes, by their fates, the Bodies that ended without all their values or without a majority.
+	Accounts map[fate][]string
 
 	mutex sync.Mutex
 }
@@ -169,6 +172,15 @@ func (d *Digest) add(summary history.Summary) {
 	d.Summary.Add(summary)
 }
 
+func (d *Digest) account(f fate, accounts ...string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.Accounts == nil {
+		d.Accounts = map[fate][]string{}
+	}
+	d.Accounts[f] = append(d.Accounts[f], accounts...)
+}
+
 func (d *Digest) violate(rule history.Rule, format string, args ...any) {
 	d.add(history.Violated(rule, fmt.Sprintf(format, args...)))
 }
@@ -221,6 +233,9 @@ func (d *Digest) merge(other *Digest) {
 	}
 	for f, n := range other.Counts {
 		d.count(f, n)
+	}
+	for f, accounts := range other.Accounts {
+		d.account(f, accounts...)
 	}
 	for f := range other.Spreads {
 		d.spread(f).Merge(other.spread(f))

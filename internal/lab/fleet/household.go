@@ -39,9 +39,13 @@ type household struct {
 	// unsaved is set if a value has failed to be saved since the last sweep.
 	unsaved atomic.Bool
 
-	// late is written only by watch, and plans only by conclude.
+	// movedAt is when a value was last delivered.
+	movedAt atomic.Int64
+
+	// late is written only by watch, and plans and whole only by conclude.
 	late  []lateRecovery
 	plans []datedPlan
+	whole bool
 
 	// mutex guards the rest.
 	mutex sync.Mutex
@@ -51,6 +55,8 @@ type household struct {
 	wait    rebootWait
 	// begun is the latest change of the schedule that any host has begun.
 	begun time.Duration
+	// replacedIn has how long each finished replacement took, by when its new host came.
+	replacedIn map[time.Duration]time.Duration
 }
 
 func newHousehold(r *run, plan *home) (*household, error) {
@@ -59,7 +65,7 @@ func newHousehold(r *run, plan *home) (*household, error) {
 		return nil, err
 	}
 	h := &household{home: plan, run: r, program: program, checker: history.New(program), slots: make([]atomic.Pointer[classedBin], r.end()/slot+1)}
-	if !r.SkipHeld {
+	if h.replacedIn = map[time.Duration]time.Duration{}; !r.SkipHeld {
 		h.checker.TimeHeld()
 	}
 	h.stages = []stage{{0, r.classOf(plan)}}
@@ -175,6 +181,7 @@ func (h *household) replace(ctx context.Context, o outage) error {
 	if err := h.admit(ctx, o.site, generation); err != nil {
 		return err
 	}
+	h.run.digest.sampleTime(admitTime, h.run.now()-o.to)
 	return persist(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, requestLimit)
 		defer cancel()

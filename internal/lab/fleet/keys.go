@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -25,9 +26,10 @@ type keyring struct {
 
 // credential is a host's key, and a folder that holds only that.
 type credential struct {
-	key ident.Key
-	pem []byte
-	dir string
+	key         ident.Key
+	certificate tls.Certificate
+	pem         []byte
+	dir         string
 }
 
 func (k *keyring) credential(s *site, generation int) (credential, error) {
@@ -49,7 +51,7 @@ func newCredential(scalar [sha256.Size]byte, dir string) (credential, error) {
 		return credential{}, err
 	}
 	c := credential{dir: dir, pem: pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})}
-	if _, c.key, err = transport.Certificate(c.pem); err != nil {
+	if c.certificate, c.key, err = transport.Certificate(c.pem); err != nil {
 		return credential{}, err
 	}
 	return c, c.install(dir)

@@ -70,6 +70,7 @@ func (t *tally) Delivered(due []time.Duration, now time.Duration) {
 		}
 	}
 	lab.Raise(&t.slowest, int64(slowest))
+	t.movedAt.Store(int64(now))
 	for len(due) > 0 {
 		count := inSlot(due)
 		t.slotAt(due[0]).Latency.AddSince(due[:count], now)

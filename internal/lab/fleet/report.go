@@ -108,6 +108,7 @@ var overall = []row{
 	{rebootWaitTime, "wait for an absent holder after a reboot", "s"},
 	{machineBusy, "a machine's use in the calm", "percent"},
 	{replaceTime, "replacing a member", "s"},
+	{admitTime, "  until its successor has joined", "s"},
 	{leaveTime, "leaving a starved member", "s"},
 	{plansToRecover, "plans to recover", ""},
 	{plansInAll, "plans in all", ""},
@@ -215,6 +216,12 @@ func (r *Report) String() string {
 	t.Row("disk", "%.2f MiB a Body", r.Disk)
 	for _, reason := range slices.Sorted(maps.Keys(r.Refusals)) {
 		t.Row("refused", "%d: %s", r.Refusals[reason], reason)
+	}
+	for _, f := range slices.Sorted(maps.Keys(r.digest.Accounts)) {
+		t.Row("at the end", "%d: %s", len(r.digest.Accounts[f]), f)
+		for _, account := range slices.Sorted(slices.Values(r.digest.Accounts[f])) {
+			t.Row("", "%s", account)
+		}
 	}
 	t.Verdict(r.Summary)
 	return t.String()

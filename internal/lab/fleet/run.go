@@ -253,8 +253,15 @@ func (r *run) profile(phase int) (err error) {
 }
 
 func (r *run) stop(ctx context.Context) {
+	var accounts sync.WaitGroup
+	played := ctx.Err() == nil && r.now() >= r.end()
 	for _, h := range r.households {
-		h.close()
+		if end := h.close(); played && (end.owed > 0 || !h.whole) {
+			accounts.Go(func() { h.account(ctx, end) })
+		}
+	}
+	if accounts.Wait(); played && r.Machines > 1 { // The others may still be asking this machine's hosts.
+		_ = r.await(ctx, r.end()+r.Closing+2*askLimit)
 	}
 	for _, p := range r.processes {
 		p.kill(ctx)

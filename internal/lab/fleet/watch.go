@@ -219,6 +219,9 @@ func (h *household) repair(ctx context.Context, at time.Duration, tasks *sync.Wa
 					return
 				}
 				h.run.digest.sampleTime(replaceTime, h.run.now()-at)
+				h.mutex.Lock()
+				h.replacedIn[at] = h.run.now() - at
+				h.mutex.Unlock()
 				if h.run.now() > h.mendDeadline(at) {
 					h.checker.Report(history.Stuck, "host %d was replaced only after %v", o.site.number, h.run.now()-at)
 				}
