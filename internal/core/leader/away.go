@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -31,6 +32,26 @@ func (l *Leader) atWork(replicaID uint64) bool {
 func (l *Leader) stallsBriefly(p *peers.Peer) bool {
 	since, absent := l.steward.Absent(p.ReplicaID)
 	return p.Greeting.Started && !slices.Contains(l.speculative.View.Plan.Away, p.ReplicaID) && (!absent || !l.member.Due(since+timing.StallTime))
+}
+
+// awaitedDisks names the holders in touch whose stalled disks are all that this leader lacks for a majority, provided that
+// no other leader could do without them. An election would wait for the same disks several times over, and begin any copy again.
+func (l *Leader) awaitedDisks() (names []string) {
+	v, own := l.saved.View, l.member.Replica.ReplicaID()
+	stalled := func(replicaID uint64) bool {
+		p := l.peers.WithReplica(replicaID)
+		return p != nil && !p.Blind && !p.Greeting.Ready && p.Greeting.Started && p.Greeting.Disk == msg.DiskStalled
+	}
+	if v.Holders.Majority(l.peers.Ready) || !v.Holders.Majority(func(id uint64) bool { return l.peers.Ready(id) || stalled(id) }) ||
+		v.Holders.Majority(func(id uint64) bool { return id != own && !stalled(id) }) {
+		return nil
+	}
+	for _, holder := range v.Roster().All() {
+		if stalled(holder.ReplicaID) {
+			names = append(names, holder.Name)
+		}
+	}
+	return names
 }
 
 // pollAway follows the stalls that last, and a remote holder's absence.

@@ -8,6 +8,7 @@
 package leader
 
 import (
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
@@ -168,7 +169,9 @@ func (l *Leader) Poll() {
 
 func (l *Leader) pollHealth() {
 	health := ""
-	if len(l.waiters) > 0 && l.member.Due(l.progressAt+timing.StuckTime) {
+	if awaited := l.awaitedDisks(); len(awaited) > 0 {
+		health = "no majority of holders can save: " + strings.Join(awaited, " has a stalled disk, ") + " has a stalled disk"
+	} else if len(l.waiters) > 0 && l.member.Due(l.progressAt+timing.StuckTime) {
 		health = "catching up: a majority of holders is in touch, but has not saved the latest writes yet"
 	}
 	if health != l.health {

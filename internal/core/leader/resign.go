@@ -21,7 +21,7 @@ func (l *Leader) ShouldResign() bool {
 		l.election.Wedged()
 		return true
 	}
-	if l.broken || l.savedDispute || m.Stalled() || !l.saved.View.Holders.Majority(l.peers.Ready) {
+	if l.broken || l.savedDispute || m.Stalled() || !l.saved.View.Holders.Majority(l.peers.Ready) && l.awaitedDisks() == nil {
 		return true
 	}
 	if l.speculative == nil && !m.Clogged() {

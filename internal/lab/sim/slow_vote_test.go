@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -57,4 +59,43 @@ func TestAHolderWithAVerySlowDiskLetsAnotherLead(t *testing.T) {
 			}
 		})(seed), seed)
 	}
+}
+
+// Each sync of one holder takes from 1.9 to 3.1 s, so it keeps counting as stalled. The seeds give each role to the leader in turn.
+func TestAHolderIsReplacedWhileAnotherKeepsStalling(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	for seed := range uint64(6) {
+		requirePass(t, scripted(3, func(w *world) { w.widenWindows() }, func(w *world) {
+			holders := append(without(w.holders(), w.leader()), w.leader())
+			slow, dead := holders[seed%3], holders[(seed+1)%3]
+			slow.drive.steady = 2500 * ms
+			defer w.bring("very slow disk", slow.unreliable(func() { slow.drive.steady = 0 }), slow)()
+			w.kill(dead)
+			w.replace(dead)
+			w.await("the replacement", 10*time.Minute, func() bool { return w.newest.MemberByKey(dead.key) == nil })
+		})(seed), seed)
+	}
+}
+
+func TestALeaderNamesTheStalledDiskThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	requirePass(t, scripted(3, func(w *world) { w.widenWindows() }, func(w *world) {
+		leader, term := w.leader(), w.newest.Plan.Term
+		followers := without(w.holders(), leader)
+		defer w.kill(followers[0])()
+		w.wait(time.Second)
+		mend := w.stallLog(followers[1])
+		w.wait(10 * time.Second)
+		for _, m := range []*machine{leader, followers[1]} {
+			if status := m.process.member.Status(); status.Majority || !strings.Contains(status.Reason, followers[1].name+" has a stalled disk") {
+				w.fail("%s has a majority: %v, and says %q", m.name, status.Majority, status.Reason)
+			}
+		}
+		mend()
+		w.await("a majority", history.RecoveryLimit, func() bool { return leader.process.member.Status().Majority })
+		if w.recover(); w.newest.Plan.Term != term {
+			w.fail("it took an election")
+		}
+	})(1), 1)
 }
