@@ -163,3 +163,4 @@ today's are in [performance](../docs/performance.md).
 | [Unexplained events](unexplained.md) | What was seen once or twice, and whose cause was never shown. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |
 | [Quick tests](quick-tests.md) | Plain `go test` skips the long ones, and tests of real hosts have a package for each topic. |
+| [The manual](manual.md) | Each rule stands once, and flags are left to `--help`. |

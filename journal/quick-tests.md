@@ -26,6 +26,16 @@ Its first version dragged whole tests into the harness. The compiler gives equal
 Each is one run of `taskset -c 30,31 go test ./...` on a 32-core VM whose other cores were busy, with the modules already downloaded. In the first, packages' tests ran for 743 s in sum, two at a time, so about five minutes went to compiling, vetting and linking.
 Our wrong guess was that a test which is quick on 32 cores is quick on two. Those that start Chromium or five hosts took several times as long.
 
+By `2a556465` the quick tests had grown past ten minutes again. These are single runs from a fresh clone with an empty cache, on two cores of the same kind of VM, whose load average was 60 to 90:
+
+| Build | Time | CPU | Tests that ran | Packages' tests, in sum |
+|---|---|---|---|---|
+| `2a556465` | 13 min 12 s | 1,410 s | 2,492 | 725 s |
+| `fd6e635a`, which marks 363 more, those of over 0.8 s | 9 min 55 s | 1,130 s | 2,140 | 311 s |
+
+A few small builds shared the cores with the first run. We had expected a handful of slow tests to be the cause, but the 36 that took over 3 s made only about 160 s of the 725. The margin is thin, and marking can give little more:
+over three minutes pass before the first test starts, and `TestStories`, which checks every promise, takes most of the simulator's 88 s. What is left is to link fewer test binaries than 129.
+
 One test of each promise stays unmarked, whatever it takes. A known bug's test is long by its mark.
 
 On 32 cores, `go test` ran all 19 topics at once, each with 32 tests, and one test failed because a host had not met its Body within two seconds. So a topic now runs two tests at a time unless `-parallel` says otherwise.
