@@ -15,6 +15,6 @@ The oldest that is left also passes on how far the date was behind, which the dr
 | Keep the oldest, and correct the second's times | A Body that was founded without a date would gain a correction with every restart. |
 | Keep the margin in the correction | Every restart would add one, and a wait's lateness would no longer be bounded. |
 
-**What is left.** Version 5 must compute as its release does, and keeps the fault. Past [255 corrections](timer-outlives-steps.md) the oldest of those are still joined. A restart without a date can now use two of them.
+**What is left.** Version 5 must compute as its release does, and keeps the fault. A restart without a date can now use two [corrections](timer-outlives-steps.md).
 
 **Tests.** `TestAWrongDateCountsForNothingAfterAnyNumberOfOutages` failed before, and so did `TestTimesKeepTheirOrderThroughAnyOutagesAndSteps` once a tenth of its runs had up to 96 plans.

@@ -17,3 +17,16 @@
 **Cost.** A timer that outlives 255 steps can be late by the steps before those. A correction is now looked up from the end of the list, so a recent time does not pay for the longer one.
 
 **Test.** `TestATimerThatOutlivesManyStepsIsNeverEarly`, which failed before, and `TestAStepOfFormat3ForgetsTheOldestCorrection`.
+
+## Joined corrections swapped values
+
+A joined correction moves the times on both sides of a step alike, so values that waited through more than 255 steps could change places. We had argued that, and then showed it: a door passed the "disarm" before it, and the alarm sounded.
+From version 6 a step keeps all corrections (`Retiming.Keeps`), so no timer is late for this reason either. `TestValuesKeepTheirOrderThroughAnyNumberOfSteps` failed before.
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| A better way to join | After a step back, the times on its two sides overlap, so no single move keeps their order. A timer also wants the latest that its time may be, and an `expiry` the earliest. |
+| Join only what is older than anything stored | Values, births, timers, each block's last turn and the broker's queues all hold such times, and nothing lists the oldest. One that was missed would be this bug again. |
+| A higher bound | It would be the same bug, later. |
+
+**Cost.** Each step adds about 50 bytes to the view for good, by our count of its JSON. Boards without a clock that lose power every night add some 20 to 40 KB a year. Calendars that jump without end make it grow without end, though each jump also costs a plan.

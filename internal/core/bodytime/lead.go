@@ -17,7 +17,7 @@ import (
 var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 // These are the first versions with view.Retiming.Trusted and Last.
-const trustedSince, lastSince = 5, 6
+const trustedSince, lastSince, keepsSince = 5, 6, 6
 
 // Lead carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
@@ -174,7 +174,8 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	case !found:
 		r.Unset = unset
 	case off > timing.ClockTolerance || off < -timing.MaxEase || unset && off > 0:
-		r.By, r.Joins = int64(off), true
+		r.By, r.Keeps = int64(off), speculative.View.Version >= keepsSince
+		r.Joins = !r.Keeps
 	case off < -timing.ClockTolerance:
 		r.Ease, r.From = int64(-off), steady
 	}

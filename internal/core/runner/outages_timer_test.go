@@ -110,3 +110,22 @@ func TestATimerThatWasDueInAnOutageKeepsItsPlaceWhenThatProvesShorter(t *testing
 	o.without()
 	o.shows("panel", "-1 -10 -2 -20 100 1000 200 2000 -3 -30")
 }
+
+// See journal/bugs/timer-outlives-steps.md.
+func TestValuesKeepTheirOrderThroughAnyNumberOfSteps(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "keypad" { type = bool }; input "door" { type = int }; gate "breach" {; from = door; by = keypad;}; output "alarm" { from = breach }`)
+	step := func(by time.Duration) { o.retime(view.Retiming{By: int64(by), Keeps: true}) }
+	o.tellLater("keypad", "true")
+	o.without("breach")
+	o.tellLater("keypad", "false")
+	step(-time.Hour)
+	o.without("breach")
+	o.tellLater("door", "1")
+	for range 300 {
+		step(time.Minute)
+		o.now += int64(time.Minute)
+	}
+	o.without()
+	o.shows("alarm", "")
+}

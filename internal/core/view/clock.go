@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// keptCorrections is far more steps than the Body's time takes in the life of one timer.
-	keptCorrections = 256
-	// keptWithoutJoining is how many a step keeps if it lacks Joins.
+	// Before version 6, a step keeps so many corrections if it has Joins, and keptWithoutJoining otherwise.
+	keptCorrections    = 256
 	keptWithoutJoining = 64
 	// easePace is how many seconds it takes to ease the time back by one.
 	easePace = 20
@@ -76,8 +75,9 @@ type Retiming struct {
 	By   int64 `json:"by,omitempty"`
 	Ease int64 `json:"ease,omitempty"`
 	From int64 `json:"from,omitempty"`
-	// Joins comes with By. It makes room among the Corrections by joining the oldest two. A step from
-	// before format 4 lacks it, and forgets the oldest.
+	// Keeps comes with By, and keeps all Corrections, since a time of any age may still be stored. See journal/bugs/timer-outlives-steps.md.
+	Keeps bool `json:"keeps,omitempty" since:"6"`
+	// Joins takes its place before version 6, and makes room by joining the oldest two. A step with neither forgets the oldest.
 	Joins bool `json:"joins,omitempty"`
 	// Margin comes with Gap. The outage counts for this much less, since the calendars may have gained that much unrecorded.
 	Margin int64 `json:"margin,omitempty"`
@@ -124,15 +124,17 @@ func (c Clock) After(plan *Plan) Clock {
 		correction.First = c.Since
 	}
 	c.Skew += r.By
-	c.Corrections = append(c.earlierCorrections(r.Joins), correction)
+	c.Corrections = append(c.earlierCorrections(r), correction)
 	return c
 }
 
 // earlierCorrections returns a copy of the Corrections that has room for one more.
-func (c *Clock) earlierCorrections(join bool) []Correction {
+func (c *Clock) earlierCorrections(r *Retiming) []Correction {
 	all := c.Corrections
 	switch {
-	case !join:
+	case r.Keeps:
+		return slices.Clone(all)
+	case !r.Joins:
 		return slices.Clone(all[max(0, len(all)+1-keptWithoutJoining):])
 	case len(all) < keptCorrections:
 		return slices.Clone(all)

@@ -96,7 +96,7 @@ func (c Clock) withoutOldestOutage() Clock {
 	c.Outages = c.Outages[1:]
 	by := oldest.moves() - c.Outages[0].moves()
 	if by -= min(max(by, 0), oldest.margin()); by != 0 {
-		corrections := c.earlierCorrections(true)
+		corrections := slices.Clone(c.Corrections)
 		at, _ := slices.BinarySearchFunc(corrections, oldest.Before, func(c Correction, before uint64) int { return cmp.Compare(c.Before, before) })
 		c.Corrections = slices.Insert(corrections, at, Correction{Before: oldest.Before, By: by})
 	}

@@ -169,11 +169,14 @@ func TestTimesKeepTheirOrderThroughAnyOutagesAndSteps(t *testing.T) {
 		if seed%10 == 0 {
 			most = 6 * keptOutages
 		}
+		if seed%500 == 0 {
+			most = 3 * keptCorrections
+		}
 		for range 1 + random.IntN(most) {
 			stamps = append(stamps, l.stamp())
 			jump := int64(random.IntN(20)) * []int64{1e8, 1e9, 1e11}[random.IntN(3)]
 			fresh := Retiming{Fresh: true, Gap: jump + 1, Margin: 6e8, Soon: random.IntN(2) == 0, Unset: random.IntN(8) == 0}
-			l.plan([]Retiming{fresh, fresh, {By: jump, Joins: true}, {By: -jump, Joins: true}}[random.IntN(4)])
+			l.plan([]Retiming{fresh, fresh, {By: jump, Keeps: true}, {By: -jump, Keeps: true}}[random.IntN(4)])
 			next := int64(l.now)
 			for _, s := range slices.Backward(stamps) {
 				at := l.Corrected(int64(s.at), s.epoch)
