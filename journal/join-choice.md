@@ -45,6 +45,7 @@ Both were found by reading, and then shown by the tests in `runner/choice_timed_
 A join with timers between it and a gate lets others pass a component whose pause is lasting, since those timers may be what makes room. A panel so got `-1 2 1` for `1 -1 2`.
 Making it wait unasked would let its timers fire for want of the other source's values, so that is a real choice too, and `check` now asks for it.
 That at first refused the example house, whose `sequence` has a `cancel`. A block that itself judges one input by another gains nothing by letting one pass, so it waits unasked.
+Since [those timers wait too](bugs/timer-ahead-at-a-gate.md#a-timer-passed-its-own-cancel), every such join does, and needs no choice.
 
 Nothing waited for a device that does not run, even if it had saved readings or answers. Those kept their old place on the path round the join, and got a later one in it: `-2 2 -1 -3 1 3` for `-1 1 -3 3 -2 2`, although the join said `"wait"`.
 

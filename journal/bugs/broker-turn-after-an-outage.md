@@ -8,4 +8,6 @@
 By our reading, that epoch differs between paths that were saved under different plans before the outage.
 
 **Fix.** It compares only what orders turns (`SharesTurn`). The seed then passes on its commit, and `TestAnOutputWaitsForAShorterPathOfItsTurnThatAnotherEpochNoted` failed before.
-`firstBranch` in `runner/order.go` compares turns in the same way, and has not been examined.
+
+**The same in the runner.** `firstBranch` in `runner/order.go` compared whole turns too. After an outage, a block so began again to count what its timers had emitted at one place, and an output got `12 3 -12 -3` for `12 -12 3 -3`.
+That needs a plan between the value's saving and those timers, which no seed had brought. `TestAnOutageAmongTimersThatShareAPlaceKeepsTheirOrder` failed before.

@@ -120,3 +120,23 @@ With `"wait"` the same shape keeps its order, which `TestTimersThatGoAheadKeepTh
 | `d24345d8` | 6024604 | A timer had taken the place of its return. Once nothing was stuck, the next followed that place, and the one after it counted as born then. So a value seemed younger by up to the pause's length. The fix for the second suspicion had made that common enough to show. | A timer that does not go ahead keeps its own place behind such a call. `TestTimersKeepTheirAgesBehindOneThatTookThePlaceOfItsReturn` failed before. |
 | A later one, with both fixes | 6030017 | The judge gave a timer the place of a parked value, though the run had given it that of a value that was ahead. | It now takes only a value that is ahead for such a place. |
 | `f81bbf45`, `1e9d3cf0` | 6046697, 6057799 | The judge took the place of a spaced `delay`'s return for when its timer was due, and so expected a younger value than the run rightly gave. | It goes by when the timer was due. Both seeds pass on their commits with only that change. |
+
+## Three excuses, examined
+
+The manual had gained a sentence for each freedom that the judge had gained. An independent reader (a model) doubted these, and [one more](timer-ahead-at-a-gate.md#a-timer-passed-its-own-cancel).
+
+| Excuse | Result |
+|---|---|
+| After any pause, any timer may take the place of a return. | It hid a fault. A timer whose host was only slow followed a later one, because an unrelated input's pause had ended meanwhile. Only timers at or behind the paused component, or with a possible rival there, now take that place. The judge is told each return, and fails any other. `TestATimerKeepsItsPlaceThoughAnUnrelatedPauseEnds` failed before. |
+| A source that shares a connection with one of a `"pass"` join's can have its paths swapped. | The manual said too much. Such a source goes on, but its own paths keep their order, as the runner's random test has always required. The judge now requires that too, and the sentence is gone. |
+| A plain join takes the oldest first, except for one behind a timer's value. | No system can do better. A watchdog's report W is on its connection before the stuck value S, and another source's A lies between their times. Oldest first is S, A, W, and every order that keeps the connection's has W before S. The rule now says what a join can see: the oldest that is next on a connection. |
+
+For the first, a host must hear of every pause, so it no longer skips one that has ended by its next round.
+
+## A timer took the next timer's turn
+
+Seed 7105602 failed, also on `2a556465`. Five timers of a `delay` were due in one nanosecond, and had the ties 0 to 4. A timer further on was overdue as the first turn set it, and so took the tie after that, which was the second timer's.
+The two turns then ran into each other, by the lengths of their paths. The seed had a spaced `delay` on a host that was unsure of the time, but a `script` with a past `deadline` shows it with no fault: `1 2 -1 3 -2 -3` for `1 -1 2 -2 3 -3`.
+
+From language 6, one block's timers of one time leave room between their ties, and an overdue timer has its own block's number there (`Origin.TieBehind`). The judge uses the same function, so the two tests whose names end in `AmongTimersOfOneTime` are the independent check. Both failed before.
+The room is finite, and timers that go ahead have none. We have not tried to fill it.

@@ -35,7 +35,33 @@ That stopped a Body that used to empty itself: seed 17 of `TestAnOverfullBodyDra
 The limits break such circles for backlogs, and now do so for a state whose timers have a stuck rival. We first counted only a timer that is later than its rival. That missed one of the same nanosecond, and then seeds 145, 282 and 398, where the runner holds an earlier one back.
 
 **Still open.** If the rival waits for something else, such as an unread output, and only that timer can make room, the Body stays full until its `limit` is raised. `TestATimerMakesRoomThoughAValueWaitsAtAGateBehindIt` is marked to fail.
-Seeds 187 and 221 of that test's first 400 do not empty within a minute either, and did not at `e62dd2c5`. Neither is traced. The first has a chain of delays that a gate compares, and is marked to fail. The second has no pause left, and may only be slow.
+
+Seeds 187 and 221 of that test's first 400 did not empty within a minute. The second is only slow, and is empty 2 s later.
+In the first, a `delay` was paused amid timers of one time, and a timer further on was due in that very nanosecond. Its runner had it wait, but the leader knew only that it came after the nanosecond before.
+So the gate waited for that timer, and the limits saw no wait and no circle. The leader now goes by the timer's own place (`timersAfter`), and that seed's test has lost its mark.
+
+## A timer passed its own `cancel`
+
+A timer still went ahead of what a lasting pause held up on its own way. A `sequence` so sounded its siren though the `cancel` had been saved in time, and a join in front of a `debounce` let another source pass on the way to a gate.
+The manual had come to state that as an exception. It is none that a system needs, so every timer on the way to a comparison now waits in any pause, except a plain `delay`'s, which no value can cancel.
+That removed one sort of funnel, and the choice that `check` asked for at such a join.
+
+Those timers may be all that can empty their block, so the limits let in the values that they wait for. We tried three rules on a `map` that makes 500 values twenty times as large, in front of a keyed `debounce` and a gate, at a limit of 1 MiB.
+
+| Rule | Most stored | Result |
+|---|---|---|
+| The timers pass, as before | 1.5 MB | With 100 keys, the `debounce` gave 128 values for 100. |
+| All that they wait for is let in | 19.9 MB | It empties by itself, but would pass any `allow disk`. |
+| **It is let in until the Body has grown by a quarter of its limit** | 1.6 MB | Chosen. The Body stays full, `status` names the wait, and the answer is right once the limit is raised. |
+
+With the chosen rule, all 120 random programs with keyed `sequence`s emptied by themselves, and all 120 with keyed `debounce`s.
+
+**Wrong guess.** At first the limits also spared what fed a state without timers, so an unread output grew to 20 MB.
+
+**What stays, by choice.** A timer that leads to no comparison still goes on in a lasting pause, as in earlier releases, so that a sleeping display cannot keep a heater on.
+Its block can then give other values than in a Body with room. Of 300 random programs whose keyed `debounce`s hold more than the limit, 91 did. Among the first 50, 16 differed. None did once all timers waited and all that they waited for was let in, and 6 did with the chosen bound on that.
+
+**Tests.** `TestATimerPassesNoCancelInALastingPause`, `TestNothingPassesInALastingPauseOnItsWayThroughTimersToAGate` and `TestTimersInFrontOfAGateWaitForABacklogThatHasNoRoom` failed before.
 
 ## Ties and tests
 

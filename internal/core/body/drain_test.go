@@ -12,7 +12,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -148,9 +147,8 @@ func TestAnOverfullBodyDrainsThroughDelays(t *testing.T) { drainEach(t, 20, dela
 // See journal/bugs/timer-ahead-at-a-gate.md.
 func TestAnOverfullBodyDrainsThroughAChainOfDelaysThatAGateCompares(t *testing.T) {
 	testkit.Long(t)
-	if t.Parallel(); !known.Bug(t, "is left with") {
-		drainOne(t, 187, delays, isDrained)
-	}
+	t.Parallel()
+	drainOne(t, 187, delays, isDrained)
 }
 
 // The gate waits for "bulk", which would turn the backlog into twenty times as much.
@@ -179,6 +177,23 @@ func TestAnAwaitedComponentStaysPausedForWhatNobodyTakes(t *testing.T) {
 				t.Errorf("the Body holds %d bytes, with a limit of %d", s.stored(), smallLimit)
 			}
 		})
+	}
+}
+
+// The timers wait for the backlog, which would be twenty times as large in the debounce.
+func TestTimersInFrontOfAGateWaitForABacklogThatHasNoRoom(t *testing.T) {
+	s := newSolo(t, strings.ReplaceAll(`input "in" { type = { n = int, load = string } }; input "open" { type = bool }
+		map "bulk" {; from = in; to = { n = value.n, load = "`+strings.Repeat("x", 40_000)+`" }; needs = ["x"];}
+		debounce "calm" {; from = bulk; key = value.n % 100; for = "2s";}; gate "g" {; from = calm; by = open; start = false;}`, ";", "\n"))
+	s.sendLoads(0, 500)
+	s.offer("x")
+	if s.run(10 * time.Second); s.stored() > smallLimit*8/5 {
+		t.Errorf("the Body holds %d bytes, with a limit of %d", s.stored(), smallLimit)
+	}
+	s.limit(1 << 30)
+	s.run(10 * time.Second)
+	if calm := s.member.local.Saved().Traffic()["calm"]; calm.In != 500 || calm.Out != 100 {
+		t.Errorf("the debounce made %d values of %d, not 100 of 500", calm.Out, calm.In)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/limits"
+	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -82,7 +83,13 @@ func (link *streamServer) tellHeld(again bool) {
 		return
 	}
 	if slices.ContainsFunc(link.held, func(c int) bool { return !slices.Contains(l.storage.Held, c) }) {
-		link.putReturn(l.returnAt(l.clock.BodyTime(l.speculative)))
+		now := l.clock.BodyTime(l.speculative)
+		link.putReturn(l.returnAt(now))
+		if host, found := local.Watcher[interface {
+			ToldReturn(uint64, int64, []int, []int)
+		}](l.member.Env); found {
+			host.ToldReturn(l.running, now, link.held, l.storage.Held)
+		}
 	}
 	link.held = l.storage.Held
 	var held []uint64

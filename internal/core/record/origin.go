@@ -162,6 +162,18 @@ func (o Origin) Behind(last *Origin) Origin {
 	return Origin{Time: last.Time, Now: o.Now, Carried: last.Carried, Birth: o.Birth, Seq: last.Seq, Tie: last.Tie + 1}
 }
 
+// ComponentTies is a power of two above the number of components.
+const ComponentTies = 1 << 14
+
+// TieBehind returns the Tie of a component's timer that goes right after this origin, which stems from a timer too.
+// Timers of one component and time leave room between them, for those that each leaves overdue further on.
+func (o *Origin) TieBehind(c int) uint64 {
+	if o.Tie>>32 == uint64(c) {
+		return o.Tie&^(ComponentTies-1) + ComponentTies
+	}
+	return max(o.Tie+1, o.Tie&^(ComponentTies-1)|uint64(c))
+}
+
 // Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
 // the stream's later values may have.
 func (o Origin) Refined(seq uint64) Origin {

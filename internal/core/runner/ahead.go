@@ -32,11 +32,8 @@ func (u *unit) placeAhead(t *timer, own record.Origin, last, next *record.Origin
 	}
 	// Later ones have passed it while it stood still. It follows them from here on, or it would do so on some paths only.
 	// Unlike a plan, the end of a pause stops no step that is on its way, so the log may not show them yet.
-	passed, back := u.passed, u.runner.Returned.At
-	if back > u.runner.planned {
-		passed = max(passed, back)
-	}
-	if late := t.placeAt(max(passed, back)); t.order < passed && late.Compare(&due) > 0 {
+	passed := max(u.passed, u.returned)
+	if late := t.placeAt(max(passed, u.runner.planned)); t.order < passed && late.Compare(&due) > 0 {
 		due = late
 	}
 	return due.Ahead(turn.Turn())
@@ -47,12 +44,12 @@ const passedTie = 1 << 63
 
 // placeAt returns such a place. Timers that share its time go by when they were due, and then by component.
 func (t *timer) placeAt(at int64) record.Origin {
-	const exact = passedTie / componentTies / 2 // three days, beyond which the tie has room only for microseconds
+	const exact = passedTie / record.ComponentTies / 2 // three days, beyond which the tie has room only for microseconds
 	lateness := uint64(max(at-max(t.order, 0), 0))
 	if lateness > exact {
-		lateness = exact + (lateness-exact)/(2*componentTies)
+		lateness = exact + (lateness-exact)/(2*record.ComponentTies)
 	}
-	return record.Origin{Time: at, Seq: record.TimerSeq, Tie: t.unit.tieAt(^(lateness * componentTies))}
+	return record.Origin{Time: at, Seq: record.TimerSeq, Tie: t.unit.tieAt(^(lateness * record.ComponentTies))}
 }
 
 func wasPassed(origin *record.Origin) bool { return origin.IsAhead() && origin.Due().Tie >= passedTie }

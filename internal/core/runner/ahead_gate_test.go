@@ -98,8 +98,8 @@ func TestAWatchdogReportsBeforeAnEarlierTimerThatWaits(t *testing.T) {
 
 // disarmInALastingPause has a timer fall due while a door is stuck, and a "disarm" waits behind that.
 func disarmInALastingPause(t *testing.T) *owner {
-	o := newOwner(t, doorRoundADelay+`input "keypad" { type = bool }; gate "breach" {; from = it; by = keypad;};
-		output "alarm" { from = breach }; output "log" { from = it }`)
+	o := newOwner(t, `input "door" { type = int }; map "far" {; from = door; to = value;}; delay "it" {; from = far; for = "10s";};
+		input "keypad" { type = bool }; gate "breach" {; from = it; by = keypad;}; output "alarm" { from = breach }; output "log" { from = it }`)
 	o.lasting = true
 	o.tellLater("keypad", "true")
 	o.tellLater("door", "1")
@@ -115,13 +115,13 @@ func TestATimerInALastingPausePassesNothingThatAGateMustTakeFirst(t *testing.T) 
 	o := disarmInALastingPause(t)
 	o.pause()
 	o.live(o.now + int64(time.Minute))
-	o.shows("alarm", "-1 -2")
-	o.shows("log", "-1 -2 100 200")
+	o.shows("alarm", "")
+	o.shows("log", "1 2")
 }
 
 func TestATimerMakesRoomThoughAValueWaitsAtAGateBehindIt(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "log has -1, not -1 100") {
+	if t.Parallel(); known.Bug(t, "log has , not 1") {
 		return
 	}
-	disarmInALastingPause(t).shows("log", "-1 100")
+	disarmInALastingPause(t).shows("log", "1")
 }

@@ -91,3 +91,33 @@ func TestACancelWaitsThroughALastingPauseAtASequenceThatAPathGoesRound(t *testin
 	o.live(o.now + int64(2*time.Hour))
 	o.shows("panel", "1 -1")
 }
+
+func TestATimerPassesNoCancelInALastingPause(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; input "keypad" { type = int }; map "far" {; from = keypad; to = value;};
+		sequence "it" {; from = door; cancel = far; steps = [{ emit = value }, { wait = "30s", emit = 0 }];}; output "siren" { from = it }`)
+	o.lasting = true
+	o.tellLater("door", "1")
+	o.sleep("far")
+	o.tellLater("keypad", "2")
+	o.live(o.now + int64(time.Minute))
+	o.pause()
+	o.live(o.now + int64(time.Minute))
+	o.shows("siren", "1")
+}
+
+func TestNothingPassesInALastingPauseOnItsWayThroughTimersToAGate(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "front" { type = int }; input "back" { type = int }; map "far" {; from = front; to = value;};
+		merge "doors" { from = [far, back] }; debounce "calm" {; from = doors; for = "10s";};
+		variable "home" { start = true }; gate "g" {; from = calm; by = home;}; output "out" { from = g }`)
+	o.lasting = true
+	o.tellLater("back", "1")
+	o.sleep("far")
+	o.tellLater("front", "2")
+	o.tellLater("back", "3")
+	o.live(o.now + int64(time.Minute))
+	o.pause()
+	o.live(o.now + int64(time.Minute))
+	o.shows("out", "3")
+}

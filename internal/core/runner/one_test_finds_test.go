@@ -161,14 +161,27 @@ func TestAJoinThatOneSourceReachesByAllInputsWaitsForAJoinWithoutAHost(t *testin
 // Timers that go just before a late value share its place, and so are told apart by how many values have been emitted there.
 func TestAPlanAmongTimersThatShareAPlaceKeepsTheirOrder(t *testing.T) {
 	t.Parallel()
+	interruptTimersThatShareAPlace(t, func(o *owner) { o.without("out") })
+}
+
+// The value and the block's last turn were saved in different epochs, which an outage makes them remember.
+func TestAnOutageAmongTimersThatShareAPlaceKeepsTheirOrder(t *testing.T) {
+	t.Parallel()
+	interruptTimersThatShareAPlace(t, func(o *owner) { o.restartAll(20 * tenth) })
+}
+
+func interruptTimersThatShareAPlace(t *testing.T, interrupt func(*owner)) {
 	o := newOwner(t, `input "in" { type = int }; delay "late" {; from = in; for = "1s";};
 		sequence "it" {; from = late; key = value; steps = [{ emit = value }, { wait = "9s", emit = value + 10 }];};
 		map "same" {; from = it; to = value;}; map "less" {; from = it; to = -value;}; output "out" { from = [same, less] }`)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.without()
 	o.tellLater("in", "1", "2")
 	o.live(o.now + int64(2*time.Second))
 	o.without("late")
 	o.tellLater("in", "3")
 	o.live(o.now + int64(time.Minute))
+	o.without("it")
 
 	it, _ := o.saved.Graph.Index("it")
 	o.config.Instances[it].Apart = true // so that its timers and its value take a step each
@@ -176,7 +189,7 @@ func TestAPlanAmongTimersThatShareAPlaceKeepsTheirOrder(t *testing.T) {
 	for o.speculative.Flows[o.saved.Graph.Nodes[it].Out].Head < 4 {
 		o.advance(o.sites[0])
 	}
-	o.without("out")
+	interrupt(o)
 	o.without()
 	o.shows("out", "1 -1 2 -2 11 -11 12 -12 3 -3")
 }
@@ -192,4 +205,29 @@ func TestAJoinThatOneSourceReachesByAllInputsWaitsBehindAnotherLikeIt(t *testing
 	o.tellLater("bell", "3")
 	o.without()
 	o.shows("panel", "1 -1 2 -2 -3")
+}
+
+const threeTimersOfOneTime = `input "in" { type = int }; script "many" {; from = in; start = 0; next = 0; send = [1, 2, 3];}; delay "late" {; from = many; for = "1s";};`
+
+// The overdue timer goes right after the turn that set it, and so must not have the next one's.
+func TestAnOverdueTimerHasATurnOfItsOwnAmongTimersOfOneTime(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, threeTimersOfOneTime+`script "it" {; from = late; start = 0; next = value; deadline = state > 0 ? fromunix(1) : null; timeout = -state; send = value == null ? [state] : [];};
+		map "a" {; from = it; to = value;}; map "b" {; from = a; to = value;}; output "out" { from = [late, b] }`)
+	o.tellLater("in", "0")
+	o.live(o.now + int64(2*time.Second))
+	o.shows("out", "1 -1 2 -2 3 -3")
+}
+
+// A host that is unsure of the time places a spaced value earlier than the turn in which it came.
+func TestASpacedValueHasATurnOfItsOwnAmongTimersOfOneTime(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, threeTimersOfOneTime+`delay "it" {; from = late; spacing = "1h";}; map "less" {; from = it; to = -value;};
+		map "a" {; from = late; to = value;}; map "b" {; from = a; to = value;}; output "near" { from = [late, less] }; output "far" { from = [b, less] }`)
+	o.move(2, []string{"it"})
+	o.sites[1].Margin = 20 * time.Millisecond
+	o.tellLater("in", "0")
+	o.live(o.now + int64(2*time.Second))
+	o.shows("near", "1 -1 2 3")
+	o.shows("far", "1 -1 2 3")
 }

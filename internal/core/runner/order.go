@@ -17,9 +17,6 @@ import (
 // A unit takes its values and due timers in the order of their origins, and sees the times of those. So its
 // answers do not depend on how values were batched, or how long they waited. See journal/order.md.
 
-// componentTies is a power of two above the number of components.
-const componentTies = 1 << 14
-
 // tiesSince is the first language whose hosts all keep whole origins where a timer's values are compared with others.
 const tiesSince = 5
 
@@ -59,6 +56,8 @@ type standing struct {
 	resume *record.Origin
 	// led is when the latest timer was due from which it has taken anything ahead of a turn, and passed is that for all from here on.
 	led, passed int64
+	// returned is when the last pause ended for which its timers may have stood still.
+	returned int64
 	// reached is the latest turn that any component behind it had taken before the plan.
 	reached briefing.Reached
 	// blocked is set while it waits for something older.
@@ -153,7 +152,7 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 		origin = origin.Behind(&u.last)
 		// A join in front may give that turn to another value. Where a path goes round, to leave room for this one would push that value.
 		if g := u.runner.graph; g.Language >= graph.ChoicesSince && !g.Bypass(u.index).Bypassed {
-			origin.Tie = u.tieAt(u.last.Tie + componentTies)
+			origin.Tie = u.tieAt(u.last.Tie + record.ComponentTies)
 		}
 		// A timer's value stays ahead of the next turn. In that turn it would be taken for a late one, and in its own it would push others.
 		if due.Compare(&origin) > 0 {
@@ -164,7 +163,7 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 }
 
 // tieAt returns one that is near a number, and that no other component gives.
-func (u *unit) tieAt(number uint64) uint64 { return number&^(componentTies-1) | uint64(u.index) }
+func (u *unit) tieAt(number uint64) uint64 { return number&^(record.ComponentTies-1) | uint64(u.index) }
 
 // overdueTie has timers that share a time go by when they were due, and then by component.
 func (t *timer) overdueTie() uint64 { return t.unit.tieAt(uint64(max(t.order, 0))) }
@@ -177,7 +176,7 @@ func (u *unit) placesStarts() bool {
 // firstBranch numbers the first value that a call at a new place emits. Only the turn of the last call is saved, so before a plan
 // timers may have emitted at this very place. The numbers then go on from above any that they can have had.
 func (u *unit) firstBranch(origin *record.Origin) int {
-	if u.last.Depth > 0 || origin.Depth == 0 || origin.Turn() != u.last.Turn() {
+	if u.last.Depth > 0 || origin.Depth == 0 || !origin.SharesTurn(&u.last) {
 		return 0
 	}
 	if _, timed := u.instance.Processor.(component.Waker); timed {
@@ -319,6 +318,7 @@ func (u *unit) isOverdue(order int64, value *record.Origin) bool {
 func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	r := u.runner
 	origin := record.Origin{Time: t.order, Seq: record.TimerSeq, Tie: uint64(u.index) << 32}
+	leavesRoom := !last.IsAhead() && r.graph.Language >= graph.ChoicesSince
 	if wasPassed(last) && origin.Compare(last) > 0 { // That call is ahead of this one's own place, and only its birth tells its time.
 		last = &record.Origin{Time: r.Clock.Corrected(last.Birth.At, last.Birth.Epoch), Seq: origin.Seq, Tie: origin.Tie}
 	} else if last.IsAhead() {
@@ -328,6 +328,8 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 		origin = record.Origin{Time: last.Time, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
 		if last.Seq > 0 { // One value may have left several overdue.
 			origin.Tie = max(origin.Tie, t.overdueTie())
+		} else if last.Seq < 0 && leavesRoom {
+			origin.Tie = last.TieBehind(u.index)
 		}
 	}
 	// A late timer sees the present, unless values that were saved since show that the Body was there meanwhile.

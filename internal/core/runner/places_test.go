@@ -154,6 +154,25 @@ func TestATimerThatReturnsFollowsOneWhoseStepIsStillOnItsWay(t *testing.T) {
 	o.shows("out", "1 -1 2 -2 0 0 10 -10 20 -20")
 }
 
+func TestATimerKeepsItsPlaceThoughAnUnrelatedPauseEnds(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; delay "sooner" {; from = door; for = "10s";}; delay "later" {; from = door; for = "11s";};
+		map "less" {; from = sooner; to = -value;}; output "panel" { from = [later, less] }; input "photos" { type = int }`)
+	o.tellLater("door", "1")
+	placement := []byte{1, 1, 1, 1, 1, 1}
+	placement[o.positions([]string{"door"})[0]], placement[o.positions([]string{"sooner"})[0]] = 0, 2
+	o.place(placement...)
+	o.tellLater("door", "2")
+	o.pause(o.positions([]string{"photos"})...)
+	sites := o.sites
+	o.sites, o.frozen = sites[:1], true
+	o.live(o.now + int64(15*time.Second))
+	o.sites, o.frozen = sites, false
+	o.pause()
+	o.live(o.now + int64(time.Second))
+	o.shows("panel", "-1 1")
+}
+
 func TestTwoClocksThatReturnToJoinsInARowShareNoTurn(t *testing.T) {
 	t.Parallel()
 	o := newOwner(t, `input "door" { type = int }; interval "one" { every = "1h" }; interval "two" { every = "61m" };

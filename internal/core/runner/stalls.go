@@ -14,8 +14,9 @@ import (
 // of other sources can pass it.
 
 // Hold keeps these components, which are in order, from taking values and firing timers until the next Hold.
-// The caller repeats it whenever one of them has gone on a little, before its own host heard of it.
+// The caller repeats it whenever one of them has gone on a little, before its own host heard of it. It leaves none out.
 func (r *Runner) Hold(components []int) {
+	r.noteReturns(components)
 	r.paused = components
 	r.noteStops(components)
 	for c, u := range r.units {
@@ -27,6 +28,22 @@ func (r *Runner) Hold(components []int) {
 			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || (!u.begun || u.yielding) && u.instance.Err == nil {
 				r.wake(u)
 			}
+		}
+	}
+}
+
+// noteReturns follows the pauses that end as these remain.
+func (r *Runner) noteReturns(paused []int) {
+	ended := slices.DeleteFunc(slices.Clone(r.paused), func(c int) bool {
+		_, remains := slices.BinarySearch(paused, c)
+		return remains
+	})
+	if len(ended) == 0 {
+		return
+	}
+	for c, stood := range stall.MayStandStill(r.graph, ended) {
+		if u := r.units[c]; stood && u != nil {
+			u.returned = r.Returned.At
 		}
 	}
 }

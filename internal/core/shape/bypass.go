@@ -22,8 +22,6 @@ type Bypass struct {
 	Mixed bool
 	// Tied is set if the paths of one of its sources meet further on.
 	Tied bool
-	// Insists is set for a Strict join with timers that judges one input by another, and so lets no value pass in any pause.
-	Insists bool
 	// Awaited is set for a Strict join that waits for what is stuck, and for all in front of it.
 	Awaited bool
 	// Exposed is set in front of a bypassed join that keeps its inputs in order, for what is Tied. A value that it let
@@ -59,8 +57,7 @@ func bypassesOf(components []Component) []Bypass {
 			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
 			b.Open = loose && !b.Strict
 		}
-		b.Insists = b.Strict && funnels[c] == TimedFunnel && (components[c].Compares() || components[c].Steered)
-		b.Awaited = b.Awaited || b.Strict && funnels[c].Waits(*b)
+		b.Awaited = b.Awaited || b.Strict && funnels[c] == PlainFunnel
 		orders := b.Bypassed && (b.Strict || funnels[c] != NoFunnel) && components[c].IfStuck != Pass
 		for from := range ways.into(c) {
 			found[from].Exposed = found[from].Exposed || (orders || b.Exposed && components[c].Edge != Effect) && overlap(&ways.sources[from], &ways.tied[c])

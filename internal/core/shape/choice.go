@@ -25,7 +25,7 @@ type Dilemma struct {
 func Undecided(components []Component) (joins []int) {
 	funnels, w := Funnels(components), traceWays(components)
 	for c, bypass := range Bypasses(components) {
-		if bypass.Strict && !funnels[c].Waits(bypass) && !w.hasCommonSource(c) && components[c].IfStuck == "" {
+		if bypass.Strict && funnels[c] != PlainFunnel && !w.hasCommonSource(c) && components[c].IfStuck == "" {
 			joins = append(joins, c)
 		}
 	}

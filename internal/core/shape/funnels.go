@@ -14,17 +14,9 @@ type Funnel uint8
 const (
 	NoFunnel Funnel = iota
 	PlainFunnel
-	// A TimedFunnel has timers that a value can move or cancel, or a component on each of its ways has.
-	TimedFunnel
-	// In a WatchedFunnel, each way has those of a watchdog or a clock.
+	// In a WatchedFunnel, each way has the timers of a watchdog or a clock.
 	WatchedFunnel
 )
-
-// Waits reports whether a join holds up its other sources wherever its Bypass needs that. In front of timers, it lets
-// them pass a component whose pause is lasting, which matters only if it is Strict.
-func (f Funnel) Waits(b Bypass) bool {
-	return f == PlainFunnel || f == TimedFunnel && (!b.Strict || b.Insists)
-}
 
 // Funnels returns those of a program's components.
 func Funnels(components []Component) []Funnel {
@@ -50,8 +42,6 @@ func Ways(components []Component) []Funnel {
 			way = NoFunnel
 		case spec.Kind == "watchdog":
 			way = WatchedFunnel
-		case spec.Edge == Inner && !spec.Plain && !spec.Delays:
-			way = max(way, TimedFunnel)
 		}
 		for _, link := range spec.From {
 			if from := link.Component; from < c && way != NoFunnel { // of several ways, the one that needs most order counts

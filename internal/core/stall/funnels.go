@@ -19,17 +19,12 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	}
 }
 
-// holdsAll reports whether the values of every source wait at a component for what is stuck. In front of timers
-// they do so only if those wait too, or the timers would fire for want of them.
-func (f *search) holdsAll(c int, s stuck) bool {
-	return f.waitsAt(f.funnels[c], s) || f.Graph.Bypass(c).Insists
-}
+// holdsAll reports whether the values of every source wait at a component for what is stuck.
+func (f *search) holdsAll(c int, s stuck) bool { return waitsAt(f.funnels[c], s) }
 
-func (f *search) waitsAt(funnel shape.Funnel, s stuck) bool {
-	if funnel < shape.TimedFunnel {
-		return funnel == shape.PlainFunnel
-	}
-	return f.holdsUpTimers(s) && (s.behind != graph.None || funnel != shape.WatchedFunnel)
+// waitsAt has values go on in front of a watchdog that does not wait, or it would fire for want of them.
+func waitsAt(funnel shape.Funnel, s stuck) bool {
+	return funnel == shape.PlainFunnel || funnel == shape.WatchedFunnel && s.behind != graph.None
 }
 
 // asSeenBy has a join that needs no choice, since one source reaches it by all its inputs, keep the order all the same. That source's

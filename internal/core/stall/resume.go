@@ -2,10 +2,12 @@ package stall
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Owed marks the components to which a stopped one may yet bring something from the past, whether or not anything waits for that.
@@ -15,6 +17,20 @@ func (s Stops) Owed() []bool {
 		return s.Downstream()
 	}
 	return s.after(s.Has)
+}
+
+// MayStandStill marks the components whose timers can have stood still for some paused ones: those at or behind one and,
+// if that leads to a comparison, all that may have had a rival there.
+func MayStandStill(g *graph.Graph, paused []int) []bool {
+	marked, judged := make([]bool, len(g.Nodes)), shape.Judged(g.Components)
+	if slices.ContainsFunc(paused, func(c int) bool { return judged[c] }) {
+		copy(marked, judged)
+	}
+	for _, c := range paused {
+		marked[c] = true
+	}
+	g.Spread(marked)
+	return marked
 }
 
 // findResume notes the first turn in which anything that is stuck can come out of a component. It follows the component's waits.
@@ -34,8 +50,8 @@ func (f *search) findResume(c int, edges []int, own []stuck) {
 			add(f.waitingFor(edge, new(f.Values[edge].After)))
 		}
 	}
-	if f.Timers[c].Begun {
-		add(BeforeTimers(f.log, c))
+	if wait := f.Timers[c]; wait.Begun {
+		add(f.timersAfter(c, wait.After))
 	}
 	if first == record.LastOrigin || f.Graph.Language < graph.ChoicesSince {
 		return

@@ -74,8 +74,7 @@ func (s Stops) rivals(log *ledger.Speculative, waits Waits, c int) iter.Seq2[rec
 					return
 				}
 			}
-			due, found := log.FirstDue(at)
-			if found && !give(at, record.Origin{Time: due, Seq: record.TimerSeq, Tie: uint64(at) << 32}, waits.Timers[at]) {
+			if origin, found := firstTimer(log, at); found && !give(at, origin, waits.Timers[at]) {
 				return
 			}
 		}
@@ -104,9 +103,8 @@ func (f *search) awaitRival(c int, all []stuck) []stuck {
 	if wait, waits := f.Timers[c]; !has || waits && wait.After.Compare(&rival.origin) <= 0 {
 		return all
 	}
-	timer, known := BeforeTimers(f.log, c)
-	wait := Wait{After: rival.origin, For: rival.cause, Begun: known && timer.Compare(&rival.origin) >= 0}
-	if f.Timers[c] = wait; wait.Begun {
+	timer, begun := f.timersAfter(c, rival.origin)
+	if f.Timers[c] = (Wait{After: rival.origin, For: rival.cause, Begun: begun}); begun {
 		all = append(all, stuck{origin: timer, cause: rival.cause, behind: c})
 	}
 	return all

@@ -283,21 +283,40 @@ func (f *search) shareASource(a, b int) bool {
 }
 
 // holdTimers has a component's timers wait for the earliest of what is stuck, which may move or cancel them. They go on if
-// the component has other sources to serve.
+// the component has other sources to serve, or if the pause is lasting, since they may be what makes room or turns a heater off.
+// On the way to a comparison only those of a delay do, which nothing can cancel, and only in such a pause.
 func (f *search) holdTimers(c int, all []stuck) {
+	spec := &f.Graph.Components[c]
+	insists := f.ways[c] != shape.NoFunnel && (!spec.Delays || spec.Steered)
 	first := slices.IndexFunc(all, func(s stuck) bool {
-		return f.holdsUpTimers(s) && (f.waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
+		return (insists || !f.lasts(s)) && (waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
-		timer, known := BeforeTimers(f.log, c)
-		f.Timers[c] = Wait{After: all[first].origin, For: all[first].cause, Begun: known && timer.Compare(&all[first].origin) >= 0}
+		_, begun := f.timersAfter(c, all[first].origin)
+		f.Timers[c] = Wait{After: all[first].origin, For: all[first].cause, Begun: begun}
 	}
 }
 
-// holdsUpTimers is false for a component whose pause is lasting, since timers may be what makes room.
-func (f *search) holdsUpTimers(s stuck) bool {
+// timersAfter is BeforeTimers, if a component's first timer goes after an origin. It may be due at that origin's very time.
+func (f *search) timersAfter(c int, after record.Origin) (origin record.Origin, are bool) {
+	origin, known := BeforeTimers(f.log, c)
+	if !known || origin.Compare(&after) >= 0 {
+		return origin, known
+	}
+	own, _ := firstTimer(f.log, c)
+	return after, own.Compare(&after) > 0
+}
+
+// firstTimer returns the place that a component's first timer has by when it is due.
+func firstTimer(log *ledger.Speculative, c int) (origin record.Origin, known bool) {
+	due, known := log.FirstDue(c)
+	return record.Origin{Time: due, Seq: record.TimerSeq, Tie: uint64(c) << 32}, known
+}
+
+// lasts reports whether something is stuck because of a lasting pause.
+func (f *search) lasts(s stuck) bool {
 	_, lasting := slices.BinarySearch(f.Lasting, s.cause)
-	return !lasting || !f.IsPlaced(s.cause)
+	return lasting && f.IsPlaced(s.cause)
 }
 
 // isCutOff reports whether a component's only source is the input without a host in which something is stuck.
@@ -309,8 +328,8 @@ func (f *search) isCutOff(c int, s stuck) bool {
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
-		behind           int
-		timers, passable bool
+		behind            int
+		lasting, passable bool
 	}
 	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
@@ -321,7 +340,7 @@ func (f *search) passOn(c int, all []stuck) {
 			s.behind = c
 		}
 		s.passable = s.passable || f.Graph.Components[c].IfStuck == shape.Pass
-		if like := (likeness{s.behind, f.holdsUpTimers(s), s.passable}); !seen[like] {
+		if like := (likeness{s.behind, f.lasts(s), s.passable}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
 	}

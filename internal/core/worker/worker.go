@@ -6,6 +6,7 @@
 package worker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
@@ -78,12 +79,12 @@ type work struct {
 	plan, latest *view.Plan
 	// saved is set once a view has had latest.
 	saved bool
-	// start waits for the program and the time, and watches and held, if not nil, with it.
+	// start waits for the program and the time, and watches and holds with it.
 	start   []byte
 	earlier map[int]handover.Built
 	first   []firstValues
 	watches []watch
-	held    []int
+	holds   []hold
 	runner  *runner.Runner
 	steps   steps
 	bulk
@@ -133,6 +134,20 @@ func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 	}
 }
 
+// hold is the leader's list of the components that are paused, and the last Return before it.
+type hold struct {
+	paused []int
+	back   briefing.Return
+}
+
+// returned is the last Return of this epoch.
+func (w *Worker) returned() briefing.Return {
+	if w.backIn != w.plan.Epoch {
+		return briefing.Return{}
+	}
+	return w.back
+}
+
 // Take handles an item about one epoch.
 func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 	if kind == msg.DownPlan {
@@ -160,8 +175,12 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 		return true
 	}
 	if kind == msg.DownHold {
-		for w.held = []int{}; in.More(); {
-			w.held = append(w.held, in.Small())
+		next := hold{back: w.returned()}
+		for in.More() {
+			next.paused = append(next.paused, in.Small())
+		}
+		if n := len(w.holds); n == 0 || !slices.Equal(w.holds[n-1].paused, next.paused) {
+			w.holds = append(w.holds, next)
 		}
 		w.member.WakeAt(w.member.Now)
 		return true
@@ -204,13 +223,11 @@ func (w *Worker) Round() (err error) {
 	for _, watch := range w.watches {
 		w.runner.Watch(watch.stream, watch.on)
 	}
-	if w.backIn == w.plan.Epoch {
-		w.runner.Returned = w.back
+	for _, hold := range w.holds {
+		w.runner.Returned = hold.back
+		w.runner.Hold(hold.paused)
 	}
-	if w.held != nil {
-		w.runner.Hold(w.held)
-	}
-	w.watches, w.held = nil, nil
+	w.runner.Returned, w.watches, w.holds = w.returned(), nil, nil
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
 	w.runner.SetShare(w.member.Condition.Memory)
 	w.runner.SetCallRoom(w.member.Condition.CallBytes)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -38,11 +39,29 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 	j.failf(made.component, "has its timer %v go ahead of %v, though nothing so early is stuck that it may pass", made, moment(turn.Time))
 }
 
-// noteReturn follows a timer that has gone ahead as if it were due at a time. That may be its return, if a later one has passed it.
+// noteReturn follows a timer that has gone ahead as if it were due at a time. Unless that is its own, it must be its return from a pause,
+// or a later timer must have passed it.
 func (j *Judge) noteReturn(made *call, at int64) {
-	if at > made.due.At && at <= made.present+leeway && (j.paused || j.wasPassed(made)) { // After a pause, the step that did so may be on its way.
+	switch {
+	case at <= made.due.At:
+	case j.returnedAt(made.component, at) || at <= made.present+leeway && j.wasPassed(made):
 		made.ahead.follows = view.Noted{At: at, Epoch: j.runners}
+		j.Tally["timers that took the place of their return"]++
+	default:
+		j.failf(made.component, "gives its timer %v the place of %v, though it had not stood still until then", made, moment(at))
 	}
+}
+
+// returnedAt reports whether a pause ended at a time, for which a component's timers may have waited: its own, one in front of it, or that of a rival.
+func (j *Judge) returnedAt(c int, at int64) bool {
+	p := j.parts[c]
+	hasRivals := p.judged || slices.ContainsFunc(slices.Collect(maps.Keys(p.upstream)), func(from int) bool { return j.parts[from].judged })
+	for paused, other := range j.parts {
+		if j.Returns[Return{Pause{j.runners, paused}, at}] && (paused == c || p.upstream[paused] || other.judged && hasRivals) {
+			return true
+		}
+	}
+	return false
 }
 
 // wasPassed reports whether a timer's component, or one behind it, has taken anything from a later timer that went ahead.
@@ -74,7 +93,7 @@ func (j *Judge) isAheadOfTurn(v *value, turn *lead) bool {
 func (j *Judge) maySkip(timer *call, stopped int) bool {
 	p, at := j.parts[timer.component], j.parts[stopped]
 	switch {
-	case j.Lasting[Pause{timer.epoch, stopped}]:
+	case j.passesPause(timer, stopped):
 		return true
 	case at.live && at.timed && j.isSource(stopped) || j.closesLoop(stopped):
 		return true
@@ -82,6 +101,13 @@ func (j *Judge) maySkip(timer *call, stopped int) bool {
 		return true
 	}
 	return !p.judged && len(p.sources) > 1
+}
+
+// passesPause reports whether a pause is lasting, and a timer one that may then make room: a delay's, or one that leads to no comparison.
+func (j *Judge) passesPause(timer *call, stopped int) bool {
+	described := &j.graph.Components[timer.component]
+	isFree := !j.parts[timer.component].judged && described.IfStuck != shape.Wait || described.Kind == "delay" && !described.Steered
+	return isFree && j.Lasting[Pause{timer.epoch, stopped}]
 }
 
 // checkSkip holds a timer that went ahead to the rules on waiting, as any other, once its component takes what it has passed.

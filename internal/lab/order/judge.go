@@ -38,6 +38,8 @@ type Run struct {
 	Steps Steps
 	// Lasting has the pauses that a leader has at some time counted as such.
 	Lasting map[Pause]bool
+	// Returns has those that a leader has told of.
+	Returns map[Return]bool
 	// Trace gets a line for each call.
 	Trace func(...any)
 }
@@ -46,6 +48,12 @@ type Run struct {
 type Pause struct {
 	Epoch     uint64
 	Component int
+}
+
+// Return is the end of a Pause.
+type Return struct {
+	Pause
+	At int64
 }
 
 // Tally counts what a run has shown.

@@ -234,8 +234,12 @@ func (j *Judge) placeOfTimer(c int, t trial.Timer, told runner.Testimony) record
 		origin.Time = told.Origin.Time
 	}
 	if len(p.calls) > 0 {
-		if last := p.calls[len(p.calls)-1].at(j.clock); origin.Compare(&last) <= 0 {
-			origin = origin.Behind(&last)
+		last := p.calls[len(p.calls)-1].at(j.clock)
+		wasOverdue := p.live && origin.Time == last.Time && told.Origin.Depth == 0 && told.Origin.Compare(&origin) < 0 // by that clock
+		if origin.Compare(&last) <= 0 || wasOverdue {
+			if origin = origin.Behind(&last); last.Seq < 0 {
+				origin.Tie = last.TieBehind(c)
+			}
 		}
 	}
 	// One that a step has left overdue may follow all that other components took before the plan, and before it was due by the former time.

@@ -250,10 +250,24 @@ func overtakenOnBoth(firsts, laters []*call) bool {
 }
 
 // mayChangePlaces reports whether either value has passed another, or been passed, at a join that was told to let that happen.
+// Two values of one source may do so only if that is one of the join's.
 func (j *Judge) mayChangePlaces(firsts, laters []*call) bool {
+	if source := firsts[0].source(); source == laters[0].source() && !j.hasGivenUp(source, firsts[0].component) && !j.hasGivenUp(source, laters[0].component) {
+		return false
+	}
 	if slices.ContainsFunc(slices.Concat(firsts[1:], laters[1:]), func(c *call) bool { return c.passed || j.letsPass(c) }) {
 		j.Tally["paths that a join let change places"]++
 		return true
+	}
+	return false
+}
+
+// hasGivenUp reports whether a source reaches a component through such a join.
+func (j *Judge) hasGivenUp(source, c int) bool {
+	for join, p := range j.parts {
+		if j.graph.Components[join].IfStuck == shape.Pass && (join == source || p.upstream[source]) && (join == c || j.parts[c].upstream[join]) {
+			return true
+		}
 	}
 	return false
 }
@@ -304,9 +318,7 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq && !j.graph.Bypass(began).Tied {
 		return slices.Contains(first.stopped, began)
 	}
-	// In a full Body, timers may be what makes room. In front of a gate, a join that says "pass" lets other sources go as far.
-	passes := p.judged && j.graph.Components[first.component].IfStuck == shape.Pass && j.areStrangers(j.ancestry(first)[1:], ancestry[1:])
-	if (first.rings || passes) && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && j.Lasting[Pause{first.epoch, s}] }) {
+	if first.rings && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && j.passesPause(first, s) }) {
 		return true
 	}
 	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.
@@ -317,12 +329,6 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 		inInput = inInput || len(sources) == 1 && isAway(sources[0])
 	}
 	return inInput && j.passesInputs(first.component)
-}
-
-// areStrangers reports whether no component has carried both of two values.
-func (j *Judge) areStrangers(a, b []*call) bool {
-	parted, _ := lastShared(j.carriers(a), j.carriers(b))
-	return parted == nil
 }
 
 // passesInputs reports whether a component goes on while a value is stuck in an input without a host.

@@ -98,7 +98,7 @@ var mutants = []struct {
 
 	{"a meeting takes what is there", OrderStory, []edit{{"runner/order.go", "any = !careful && !u.meets && !u.wary ||", "any = !careful && !u.wary ||"}}},
 	{"a join forgets the order that it chose", OrderStory, []edit{{"runner/order.go", "origin = origin.Behind(&u.last)", "_ = origin"}}},
-	{"no join waits for a stuck source", OrderStory, []edit{{"stall/funnels.go", "return funnel == shape.PlainFunnel", "return false"}}},
+	{"no join waits for a stuck source", OrderStory, []edit{{"stall/funnels.go", "return funnel == shape.PlainFunnel ||", "return"}}},
 	{"a late timer always sees the present", OrderStory, []edit{{"runner/order.go", "!r.hasValueAfter(t.order, last) && !u.unseen", "!u.unseen"}}},
 	{"the leader tells of no return", OrderStory, []edit{{"leader/start.go", "return briefing.ReturnAt(at, l.speculative).Append(nil)", "return nil"}}},
 	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = late.Birth(ended)", "origin.Birth, _ = record.Birth{Noted: ended}, late"}}},

@@ -32,6 +32,7 @@ const OrderStory = "order"
 func runOrder(config Config) Result {
 	o := &ordering{entries: map[logPosition]loggedEntry{}, delivered: map[string]map[uint64]int64{}}
 	o.Sent, o.Steps, o.Lasting, config.MQTT = map[string][]int64{}, order.Steps{}, map[order.Pause]bool{}, false
+	o.Returns = map[order.Return]bool{}
 	result := runStory(config, func(w *world) story {
 		o.world, w.order = w, o
 		return story{name: OrderStory}
@@ -166,6 +167,15 @@ func (p *process) ToldLasting(epoch uint64, components []int) {
 	for _, c := range components {
 		if p.order != nil {
 			p.order.Lasting[order.Pause{Epoch: epoch, Component: c}] = true
+		}
+	}
+}
+
+// ToldReturn follows a leader's word that only some of the pauses remain.
+func (p *process) ToldReturn(epoch uint64, at int64, paused, remaining []int) {
+	for _, c := range paused {
+		if p.order != nil && !slices.Contains(remaining, c) {
+			p.order.Returns[order.Return{Pause: order.Pause{Epoch: epoch, Component: c}, At: at}] = true
 		}
 	}
 }

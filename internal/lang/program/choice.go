@@ -46,12 +46,11 @@ func (o *outline) checkChoices(components []shape.Component) error {
 	for _, d := range o.components {
 		declared[d.Name] = d
 	}
-	bypasses := shape.Bypasses(components)
 	for c, funnel := range shape.Funnels(components) {
 		block := &components[c]
 		hasTwin := c+1 < len(components) && components[c+1].Twin
 		paired := len(block.From) > 0 && components[block.From[0].Component].Kind == PairKind
-		if block.IfStuck == shape.Pass && (funnel.Waits(bypasses[c]) && !hasTwin || paired) {
+		if block.IfStuck == shape.Pass && (funnel == shape.PlainFunnel && !hasTwin || paired) {
 			o.mistakes = append(o.mistakes, expr.Mistakef(declared[writtenName(block)].block.Body.Attributes[choiceAttribute].Range(),
 				"%s always waits, since it reads a variable, judges one input by another or leads to a block that does; leave %s out", writtenName(block), choiceAttribute))
 		}
