@@ -365,3 +365,16 @@ Do separate machines now hold 15 a core through the storm and churn? Five machin
 
 All 30 violations were late recoveries, among about 9,800 recoveries and returns. At that rate the whole fleet would have 600, against 14,876, but these were other machines, and the old build did not run on them.
 They were 47 to 60% busy, 2% waiting for disks, and lost 1 to 11% to other VMs. The 15 late ones that we read fell at a few moments, several at each. So the mean load is no longer the limit, and the next step is to profile one machine in such a moment.
+
+## Twice its capacity
+
+    --bodies 300 --full 300 --processes 25 --hit 50 --tick 100ms --threads 4 --warm-up 10s --calm 12s --scenario overload --surge 4 --duration 12s
+
+These are two runs of an earlier release on 40 cores, with no violation and nothing unknown.
+
+| Millions of inputs a second | Calm | Overload | Storm | Return | From 6 s after it |
+|---|---|---|---|---|---|
+| Offered | 1.5 | 6 | 6 | 6 | 1.5 |
+| Saved | 1.5; 1.5 | 2.7; 3.2 | 2.9; 3.7 | 2.9; 3.5 | 1.5; 1.5 |
+
+The slowest of 48 recoveries took 3.9 s (target: 5 s), and the largest process 885 MiB. Untouched Bodies made **10 and 15** plans (target: 0). This storm froze single members, and took no whole process.

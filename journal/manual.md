@@ -13,7 +13,7 @@ The README and `docs/` state each rule once, on the page of its subject, in at m
 | Group the known issues by subject, move the [unexplained events](unexplained.md) here but for those that may have broken a promise, and shorten the README and the co-op's pages | 1,200 |
 | Put back the limits that had been dropped, and cut more repeats | 150 |
 
-The pages on order, performance and the fleet were shortened by themselves, with their subjects.
+The pages on order, performance and the fleet were shortened apart from these steps. How to run a fleet, and its checker's finer rules, went to the guide for contributors.
 `wc` counts a table's bars as words, so some hundreds of the saving are bars of tables that became lists. Closing up the remaining tables' spaces would save over a thousand more and spare the reader nothing, so that was not done.
 
 ## What was lost, and how we know
