@@ -2,9 +2,11 @@ package access
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
@@ -42,5 +44,23 @@ filter "rule" {; from = in; when = value == "smoke"; }; output "siren" { from = 
 			t.Fatalf("the rule's input is refused: %+v", got)
 		}
 		Eventually(t, "the value taken", func() bool { return a.Traffic().Components["rule"].In > saved })
+	}
+}
+
+// See journal/bugs/large-record-tile-never-shows.md.
+func TestAKeptValueThatFillsAShareOfDiskCanBeReplaced(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "its replacement is refused") {
+		return
+	}
+	a := NewDevice(t, "pi").Found("storage")
+	a.Deploy("input \"in\" { type = string }\noutput \"last\" {\nfrom = in\nkeep = 1\n}")
+	a.Send("in", Noise(2<<20))
+	Eventually(t, "it is kept", func() bool { return a.Traffic().Components["last"].Unacknowledged == 1 })
+	setShare(a, 1)
+	Await(t, a.Dir, "a full Body", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Troubles, func(trouble bodyline.Trouble) bool { return trouble.Kind == "full" })
+	})
+	if got := Attempt(t, `"small"`, "send", "in", "--timeout", "3s", "--dir", a.Dir); got.Status != 0 {
+		t.Errorf("its replacement is refused: %+v", got)
 	}
 }

@@ -43,3 +43,4 @@ If another holder cannot read its state either, or there is no other, copies go 
 
 **Test.** `TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder` was marked to fail. It now takes that reason in `status` as a report too, provided that a saved report or a refill follows the third holder's return.
 Two of its seeds met a false alarm: the spoilt holder rightly restarted to give up its copy, and the record check took that for an absence without a fault. The check now excuses a holder for 5 s after it has found that its state differs.
+`TestASpoiltHolderAndOneThatNeedsACopyGoOnWithoutTheThird` is marked to fail, for the wait that is left.

@@ -40,7 +40,7 @@ and the Body behaves as it would with a reader that took each value at once.
 **Tests.** `TestAKeptValueThatFillsTheBodyCanBeReplaced` failed before. `TestKeptPicturesThatOutgrowTheLimitStopNothing` has pictures grow to several times the limit, on a path that a door shares.
 
 **Still open.** The older values of a larger `keep` can fill the Body as those of any unread output do, until they are read or the limit is raised. So can a kept value that fills an allowance or a disk.
-`TestSeveralKeptValuesThatFillTheBodyCanBeReplaced` is marked to fail.
+`TestSeveralKeptValuesThatFillTheBodyCanBeReplaced` and `TestAKeptValueThatFillsAShareOfDiskCanBeReplaced` are marked to fail.
 
 A second look found no clean fix. An output that has yet to reach its count must refuse or drop, as [a history must](history-drops-for-room.md#why-the-rule-must-stop-too). At its count, only a value that comes out no larger than the oldest is safe,
 and that shows only once the program has run, when the value is saved. The exception is a client's send straight to the output, which is the option above that helps no camera.

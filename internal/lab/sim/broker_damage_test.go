@@ -13,8 +13,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
+
+const unreadable = "cannot read the broker's state"
 
 // spoilSession makes a session unreadable in one holder's checkpoint, without the disk noticing.
 func (w *world) spoilSession(m *machine) {
@@ -46,13 +49,12 @@ func electSpoilt(seed uint64, mayNeedCopy bool, adjust func(*world)) Result {
 	play := func(w *world) {
 		spoilt := w.follower()
 		w.spoilSession(spoilt)
-		const fault = "cannot read the broker's state"
 		isSaved := func() bool {
 			troubles := spoilt.process.member.Status().Troubles
-			return slices.ContainsFunc(troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, fault) })
+			return slices.ContainsFunc(troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, unreadable) })
 		}
 		isReported := func() bool {
-			return isSaved() || mayNeedCopy && strings.Contains(spoilt.process.member.Status().Reason, fault)
+			return isSaved() || mayNeedCopy && strings.Contains(spoilt.process.member.Status().Reason, unreadable)
 		}
 		first := w.newest.MemberByKey(spoilt.key).ReplicaID
 		// It must lead before an audit has it refilled, so it is left with the longest log.
@@ -107,5 +109,26 @@ func TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder(t *testing.T) {
 				t.Errorf("seed %d: %s", seed, result.Failure)
 			}
 		})
+	}
+}
+
+// Two of three holders run, so the Body should go on without its broker and save the report. About one seed in four needs a copy.
+func TestASpoiltHolderAndOneThatNeedsACopyGoOnWithoutTheThird(t *testing.T) {
+	const waits = "the Body waits for the third"
+	if t.Parallel(); known.Bug(t, waits) {
+		return
+	}
+	for seed := range uint64(100) {
+		var played *world
+		result := electSpoilt(seed, false, func(w *world) { played, w.tuning.KeptLogBytes = w, 1<<10 })
+		if result.Failure == "" {
+			continue
+		}
+		for _, m := range filter(played.machines, (*machine).running) {
+			if reason := m.process.member.Status().Reason; strings.Contains(reason, unreadable) {
+				t.Fatalf("%s in seed %d: %s", waits, seed, reason)
+			}
+		}
+		t.Fatalf("seed %d: %s", seed, result.Failure)
 	}
 }
