@@ -2,6 +2,7 @@ package holders
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -44,6 +45,21 @@ func TestASessionWithARemovedHostDoesNotKeepASleeperFromTheNewcomer(t *testing.T
 	// The old server runs on, so the phone has a session with it, and would not dial it anywhere else.
 	phone.Run().Do("locate", "old", heir.Listen)
 	phone.Await("a majority", HasMajority)
+}
+
+func TestASessionForAnotherBodyDoesNotKeepASleeperFromTheNewcomer(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	old, phone := serverAndPhone(t)
+	moving, code := old.Await("a majority", HasMajority).Body, old.Invite()
+	staying := Fetch[bodyline.Membership](t, "init", "--another", "--name", "old", "--dir", old.Dir).Body
+	phone.Enrol(strings.TrimSpace(old.Do("invite", "--body", staying)), "display")
+	heir := NewDevice(t, "heir")
+	heir.Enrol(code, "storage")
+	heir.Run().Do("remove", "old")
+	phone.Run().Do("status", "--wait", "--body", staying)
+	phone.Do("locate", "old", heir.Listen, "--body", moving)
+	heir.AwaitUp("phone")
 }
 
 func TestARemovedMemberThatComesBackDoesNotKeepASleeperFromTheNewcomer(t *testing.T) {
