@@ -172,6 +172,23 @@ A restart moved the times of 17 values. No missed message had to be excused.
 Each row of the known issues has a marked test. From a fresh clone, a second tester (a model) ran the README's `up` and its example.
 With the binary from the built package for linux/amd64, it passed 6,000 device messages once and in order through six lost hosts.
 
+## Screens, relays and expiry
+
+A third tester (a model) compared the manual's promises with what the outside check judged, and added runs for these. Each has the other clients and the deploys too.
+
+| Added | What is judged |
+|---|---|
+| Three screens that close, hang and change hosts | Values come in order and without gaps. Each stay is on one screen, and its repeats are at most 16 and marked. The screens speak the page's protocol, and are no browsers. |
+| A Mosquitto that is also paused and restarted | QoS 1 enters once, in the order that a second subscriber saw. A publish is once or in doubt, or at least once if repeatable. No report is false. |
+| The one address, with pulled cables and suspended hosts | All the broker's rules hold for devices that know only that address. One host has it in the calm, and it answers within 5 s. |
+| Two relays, through which alone one holder reaches the others | All rules hold while the relays are killed and paused. Half of the Go clients and commands dial a relay. |
+| Two further Bodies on the same hosts, with the same names in their programs | Each delivers its own values, once and in order, within 5 s of a fault. |
+| `expiry` on actions, behind a `delay`, behind an `mqtt_in`, and on an `mqtt_out` | Nothing arrives over half a second past its expiry. A value is carried out or reported, and in the calm none expires while fresh. |
+| A cgroup for each host, which counts the page cache | No host is killed. The cgroups were of version 1, which a host does not read, so it was given `GOMEMLIMIT`. |
+
+The first runs found two wrong answers, both of them old: [a delivery that outlives its expiry](bugs/decided-delivery-outlives-expiry.md), and [an action that outlives its host's own link](bugs/action-outlives-cut.md#without-a-route-open).
+Both showed only because the check goes by what a device gets and when, where the project's tests ask the Body.
+
 ## Eased checks that were put back
 
 A review of the tests (by a model) listed checks that had been eased, or were narrower than the scripts that they replaced. None of these changes touches the product.

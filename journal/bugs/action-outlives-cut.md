@@ -13,3 +13,20 @@
 **Cost.** Two system calls and a timer for each action. A cut from the device during an edit or election is a doubt at once, where it might have healed within the timeout. QoS 0 has no answer to wait for, and is as before.
 
 **Test.** `TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals`, which failed before.
+
+## Without a route (open)
+
+An independent tester (a model) saw an at-most-once action arrive 3 s late in [a record check](../audit.md#screens-relays-and-expiry), after its host's own link had been down. `status` showed `overtaken`.
+A script then took that link down for 5 s under a busy repeatable effect. In the fourth try, one request came 6.5 s late, after 5,000 later ones. With the cable pulled at the switch instead, none came late in 12 tries.
+
+**Cause.** When Wi-Fi drops, the route goes too. Bytes that are written after that are never sent, so the kernel resends nothing, and counts its tries as probes. These are from `TCP_INFO`, 1.5 s after a write:
+
+| What happened before the write | Retransmits | Probes |
+|---|---|---|
+| The cable was pulled at the switch | 3 | 0 |
+| The host's link went down, or it lost its address | 0 | 3 |
+| The server stopped reading | 0 | 1, and 0 later |
+
+So only the action's timeout ends such a connection. A fix must count probes too, but not those of a closed window.
+
+**Test.** `TestAnActionThatFindsNoRouteIsDiscardedAfterItsLease` is marked to fail.
