@@ -37,12 +37,16 @@ func (m *Member) pollBrokerLink() {
 	if m.hasBrokerWave() {
 		var sent brokerlink.Moment
 		if m.View().Version >= 6 {
-			sent = brokerlink.Moment{Term: m.clock.Term(), At: m.clock.Steady(m.local.Now)}
+			sent = m.moment(m.local.Now)
 		}
 		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now, sent)
 		m.streamClient.leaderStream.PutBroker(m.brokerLink.ID(), wave)
 		wire.GiveBack(wave)
 	}
+}
+
+func (m *Member) moment(now time.Duration) brokerlink.Moment {
+	return brokerlink.Moment{Term: m.clock.Term(), At: m.clock.Steady(now)}
 }
 
 // batches holds those of the broker's that may not be saved yet, and any behind them.
@@ -69,10 +73,10 @@ func (m *Member) takeBatch(listener uint64, data []byte) bool {
 
 // passBatches gives the listener those that are saved, and reports whether they made sense.
 func (m *Member) passBatches() bool {
-	for b := &m.streamClient.batches; len(b.waiting) > 0 && m.isSaved(&b.waiting[0]); {
+	for b := &m.streamClient.batches; len(b.waiting) > 0 && m.isSaved(&b.waiting[0]) && brokerlink.CanTime(b.waiting[0].data, m.clock.Term()); {
 		first := b.waiting[0]
 		b.waiting = slices.Delete(b.waiting, 0, 1)
-		if m.brokerLink != nil && m.brokerLink.ID() == first.listener && !m.brokerLink.Take(first.data) {
+		if m.brokerLink != nil && m.brokerLink.ID() == first.listener && !m.brokerLink.Take(first.data, m.moment(m.local.Env.Now())) {
 			return false
 		}
 	}

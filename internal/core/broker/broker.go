@@ -25,6 +25,8 @@ type Facts struct {
 	// Now is the host's steady clock, and Time the Body's.
 	Now  time.Duration
 	Time int64
+	// Moment is the same instant as the listeners can tell it.
+	Moment brokerlink.Moment
 	// Stamp is the Body's time of the log entry that the step will join.
 	Stamp int64
 	View  *view.View
@@ -334,6 +336,8 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 	case brokerlink.Skip:
 		b.drop(s, "for it, because the client accepts no packet that large")
 		b.complete(s, e.Packet)
+	case brokerlink.Lapsed:
+		return b.takeLapse(s, e)
 	case brokerlink.Complete:
 		b.complete(s, e.Packet)
 	case brokerlink.Ping:

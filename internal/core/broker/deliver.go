@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -134,7 +133,8 @@ func (b *Broker) deliver(s *session, it *item, packet uint16, again bool) {
 		QoS: it.qos, Retain: it.retain, Identifiers: it.identifiers,
 	}
 	if it.expires != (view.Noted{}) {
-		order.Lifetime = uint32(max(1, (b.until(it.expires)+time.Second-1)/time.Second))
+		order.Lifetime = brokerlink.Lifetime(b.until(it.expires))
+		s.listener.expiring = append(s.listener.expiring, item{expires: it.expires, commanded: it.commanded})
 	}
 	if it.isLarge() {
 		order.Large = it.id

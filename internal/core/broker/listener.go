@@ -67,6 +67,7 @@ type listener struct {
 	orders     []byte
 	large      []item
 	largeBytes int
+	expiring   []item
 	delivers   bool
 }
 
@@ -307,6 +308,9 @@ func (b *Broker) storeListener(l *listener) news {
 		for _, it := range l.large {
 			batch = wire.AppendUints(batch, it.id, uint64(it.size))
 		}
+		if len(l.expiring) > 0 && b.facts.View.Version >= brokerlink.DeadlinesSince {
+			batch = appendExpiries(batch, l.expiring)
+		}
 		wire.GiveBack(l.orders)
 		l.batches++
 		b.store.put(batchTable, pairKey(l.id, l.batches), batch)
@@ -320,7 +324,7 @@ func (b *Broker) storeListener(l *listener) news {
 	b.store.note(listenerTable, numberKey(l.id), place)
 	l.news++
 	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers, batch}
-	l.orders, l.large, l.largeBytes, l.changed, l.delivers = nil, nil, 0, false, false
+	l.orders, l.large, l.expiring, l.largeBytes, l.changed, l.delivers = nil, nil, nil, 0, false, false
 	return n
 }
 
@@ -328,13 +332,17 @@ func (b *Broker) storedBatch(l *listener, number uint64) []byte {
 	return b.store.get(batchTable, pairKey(l.id, number))
 }
 
-func (b *Broker) readBatch(batch []byte) (orders []byte, large []item) {
+func (b *Broker) readBatch(batch []byte) (orders []byte, large []item, expiries []byte) {
 	r := wire.NewReader(batch)
 	for orders = r.Bytes(); r.More(); {
-		large = append(large, item{id: r.Uint(), size: r.Small()})
+		id := r.Uint()
+		if id == 0 {
+			break
+		}
+		large = append(large, item{id: id, size: r.Small()})
 	}
 	b.store.check(r.Err())
-	return orders, large
+	return orders, large, r.Rest()
 }
 
 // countUnsure adds n to a session's count for each of its fleeting deliveries among some orders, and reports whether there were any.
@@ -350,7 +358,7 @@ func (l *listener) countUnsure(orders []byte, n int) (found bool) {
 func (b *Broker) loadUnsure() {
 	for _, l := range b.listeners {
 		for number := l.confirmed + 1; number <= l.batches; number++ {
-			orders, large := b.readBatch(b.storedBatch(l, number))
+			orders, large, _ := b.readBatch(b.storedBatch(l, number))
 			if len(large) > 0 {
 				l.laden = number
 			}
@@ -365,7 +373,7 @@ func (b *Broker) loadUnsure() {
 func (b *Broker) deleteBatch(l *listener) (orders []byte) {
 	var large []item
 	if l.confirmed, l.changed = l.confirmed+1, true; l.confirmed <= max(l.fleeting, l.laden) {
-		orders, large = b.readBatch(b.storedBatch(l, l.confirmed))
+		orders, large, _ = b.readBatch(b.storedBatch(l, l.confirmed))
 	}
 	for i := range large {
 		b.store.release(&large[i])
@@ -392,7 +400,8 @@ func (b *Broker) tell(n news) {
 			if l.told < n.batches || stored == nil {
 				stored = b.storedBatch(l, l.told)
 			}
-			orders, large := b.readBatch(stored)
+			orders, large, expiries := b.readBatch(stored)
+			batch.Deadlines, batch.Dated = b.deadlinesOf(expiries), b.facts.Moment
 			batch.Number, batch.Orders, size = l.told, orders, brokerlink.Weight(len(orders))
 			for i := range large {
 				size += large[i].weight()

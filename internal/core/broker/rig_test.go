@@ -168,7 +168,9 @@ func (h *host) sendUp() bool {
 
 func (r *rig) moment() brokerlink.Moment { return brokerlink.Moment{Term: 1, At: int64(r.facts.Now)} }
 
-func (h *host) takeDown() bool { return h.rig.pass(&h.stream.down, h.link.Take) }
+func (h *host) takeDown() bool {
+	return h.rig.pass(&h.stream.down, func(batch []byte) bool { return h.link.Take(batch, h.rig.moment()) })
+}
 
 func (r *rig) pass(lane *[][]byte, take func([]byte) bool) bool {
 	if len(*lane) == 0 {
@@ -185,6 +187,7 @@ func (r *rig) step() bool {
 	if r.broker.Due() > r.facts.Now {
 		return false
 	}
+	r.facts.Moment = r.moment()
 	if proposal := r.broker.Step(r.facts); r.broker.Err() != nil {
 		r.t.Fatal(r.broker.Err())
 	} else if proposal != nil {

@@ -130,7 +130,7 @@ func (b *Broker) reviewNewcomer(s *session) {
 
 // noteAlive forgets a connection's twins once its client speaks. A host that has only just come back may be passing on old packets.
 func (b *Broker) noteAlive(s *session, kind brokerlink.EventKind) {
-	if s.lastTwin != 0 && kind != brokerlink.Close && kind != brokerlink.Written && kind != brokerlink.Skip && !b.isCutOff(s) {
+	if s.lastTwin != 0 && kind != brokerlink.Close && kind != brokerlink.Written && kind != brokerlink.Skip && kind != brokerlink.Lapsed && !b.isCutOff(s) {
 		s.firstTwin, s.lastTwin = 0, 0
 	}
 }

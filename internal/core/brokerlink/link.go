@@ -148,7 +148,7 @@ func (l *Link) setLinked(linked bool) {
 }
 
 // Take handles an encoded Batch, and reports whether it made sense. If not, the leader stream must end.
-func (l *Link) Take(data []byte) bool {
+func (l *Link) Take(data []byte, present Moment) bool {
 	batch, ok := readBatch(data)
 	switch {
 	case !ok || l.forgotten:
@@ -168,13 +168,22 @@ func (l *Link) Take(data []byte) bool {
 		if l.left {
 			break
 		}
-		if l.listener.Obey(order); order.IsFleeting() {
+		if order.IsFleeting() {
 			l.fleeting = batch.Number
 		}
+		if order.Lifetime > 0 && len(batch.Deadlines) > 0 {
+			deadline := batch.Deadlines[0]
+			if batch.Deadlines = batch.Deadlines[1:]; l.lapses(&order, deadline, present.Since(batch.Dated)) {
+				continue
+			}
+		}
+		l.listener.Obey(order)
 	}
 	r, size := wire.NewReader(l.unsaved), len(l.unsaved)
 	for ; l.taken < batch.Taken && r.More(); l.taken++ {
-		l.listener.Saved(ReadEvent(&r))
+		if e := ReadEvent(&r); e.Kind != Lapsed { // That is the Link's own.
+			l.listener.Saved(e)
+		}
 	}
 	saved := size - len(r.Rest())
 	if l.sent -= saved; l.sent < 0 { // An earlier stream had brought more than this one has repeated so far.

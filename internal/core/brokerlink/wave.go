@@ -91,7 +91,13 @@ type Batch struct {
 	Orders []byte
 	// Large has the large messages that the Orders name, once each.
 	Large []Large
+	// Deadlines has one for each order with a Lifetime, as of Dated, or else none.
+	Deadlines []Deadline `since:"6"`
+	Dated     Moment     `since:"6"`
 }
+
+// The flags of an encoded batch. Before version 6 they were one bool.
+const forgotten, timed = 1, 2
 
 // Large is an encoded message that several orders can share.
 type Large struct {
@@ -101,7 +107,15 @@ type Large struct {
 
 // Append encodes the batch.
 func (b Batch) Append(dst []byte) []byte {
-	dst = wire.AppendBytes(wire.AppendUints(wire.AppendBool(dst, b.Forgotten), b.Taken, b.Number), b.Orders)
+	if len(b.Deadlines) == 0 {
+		dst = wire.AppendBool(dst, b.Forgotten)
+	} else {
+		dst = wire.AppendUints(wire.AppendInt(wire.AppendUints(dst, timed, b.Dated.Term), b.Dated.At), uint64(len(b.Deadlines)))
+	}
+	for _, d := range b.Deadlines {
+		dst = wire.AppendBool(wire.AppendInt(dst, d.Left.Milliseconds()), d.Commanded)
+	}
+	dst = wire.AppendBytes(wire.AppendUints(dst, b.Taken, b.Number), b.Orders)
 	for _, large := range b.Large {
 		dst = wire.AppendBytes(wire.AppendUints(dst, large.ID), large.Message)
 	}
@@ -110,7 +124,14 @@ func (b Batch) Append(dst []byte) []byte {
 
 func readBatch(data []byte) (b Batch, ok bool) {
 	r := wire.NewReader(data)
-	b = Batch{Forgotten: r.Bool(), Taken: r.Uint(), Number: r.Uint(), Orders: r.Bytes()}
+	flags := r.Uint()
+	if flags&timed != 0 {
+		b.Dated = Moment{r.Uint(), r.Int()}
+		for range r.Count() {
+			b.Deadlines = append(b.Deadlines, Deadline{time.Duration(r.Int()) * time.Millisecond, r.Bool()})
+		}
+	}
+	b.Forgotten, b.Taken, b.Number, b.Orders = flags&forgotten != 0, r.Uint(), r.Uint(), r.Bytes()
 	for r.More() {
 		b.Large = append(b.Large, Large{ID: r.Uint(), Message: r.Bytes()})
 	}

@@ -40,13 +40,16 @@ func (l *Leader) brokerFacts() broker.Facts {
 	return broker.Facts{
 		Now: l.member.Now, Time: now, Stamp: l.speculative.LastTurn.After(stamp), View: l.speculative.View,
 		Index: l.saved.Index, Full: l.storage.Full(), Credit: l.brokerCredit.window.Size(),
-		Proposed: brokerlink.Place{Term: l.term, Index: proposed}, DownFrom: l.speculative.DownFrom(),
+		Proposed: brokerlink.Place{Term: l.term, Index: proposed}, DownFrom: l.speculative.DownFrom(), Moment: l.moment(),
 	}
 }
 
 func (l *Leader) takeBrokerWave(from *streamServer, listener uint64, wave []byte) bool {
-	now := l.member.Now
-	return l.runningBroker().Take(from, listener, wave, now, brokerlink.Moment{Term: l.clock.Term(), At: l.clock.Steady(now)})
+	return l.runningBroker().Take(from, listener, wave, l.member.Now, l.moment())
+}
+
+func (l *Leader) moment() brokerlink.Moment {
+	return brokerlink.Moment{Term: l.clock.Term(), At: l.clock.Steady(l.member.Now)}
 }
 
 // pollBroker lets the broker take one step, unless the holders' disks are behind, or an outage has yet to be recorded.

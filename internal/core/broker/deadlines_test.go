@@ -1,0 +1,109 @@
+package broker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+)
+
+// See journal/bugs/decided-delivery-outlives-expiry.md.
+
+// stalls each stop an order for the second host, at another place on its way.
+var stalls = map[string]func(*rig){
+	"commit":     func(r *rig) { r.hosts[0].sendUp(); r.step(); r.tick(4 * time.Second) },
+	"host":       func(r *rig) { r.hosts[1].away = true; r.wait(4 * time.Second) },
+	"stream":     func(r *rig) { r.hosts[1].away = true; r.wait(4 * time.Second); r.hosts[1].cut() },
+	"new leader": func(r *rig) { r.hosts[1].away = true; r.wait(4 * time.Second); r.elect() },
+}
+
+func TestADeliveryThatWaitsForItsCommitOrItsHostExpires(t *testing.T) {
+	for name, stall := range stalls {
+		for qos := range byte(3) {
+			t.Run(fmt.Sprint(name, " at QoS ", qos), func(t *testing.T) {
+				r := newRig(t)
+				lock := r.hosts[1].client(hello{Client: "lock", ReceiveMaximum: 2}, filter{Text: "door", QoS: qos})
+				phone := r.client(hello{Client: "phone"})
+				send := func(packet uint16, lifetime uint32, text string) {
+					phone.send(brokerlink.Publish, packet, message{Topic: "door", QoS: qos, Lifetime: lifetime, Payload: []byte(text)}.Encode())
+				}
+				send(1, 2, "unlock"+large) // These two fill the lock's window, so the rest come only once they have left it.
+				send(2, 2, "open")
+				send(3, 0, "ring")
+				send(4, 10, "lock")
+				stall(r)
+				r.hosts[1].away = false
+				lock.expect(fmt.Sprint("door=ring q", qos), fmt.Sprint("door=lock q", qos, " for 6s"))
+				r.expectReports()
+				lock.leave()
+				phone.leave()
+				r.checkEmpty()
+			})
+		}
+	}
+}
+
+// MQTT has a message sent again, however old, once its client may have part of it.
+func TestADeliveryThatIsSentAgainOutlastsItsOwnExpiry(t *testing.T) {
+	r := newRig(t)
+	lock := r.hosts[1].client(lasting("lock"), filter{Text: "door", QoS: 2})
+	r.client(hello{Client: "phone"}).publish(message{Topic: "door", QoS: 2, Lifetime: 2}, "unlock")
+	r.wait(4 * time.Second)
+	lock.close()
+	r.hosts[1].client(lasting("lock")).expect("door=unlock q2 for 1s")
+}
+
+// command has the broker route a message as it does an mqtt_out's that lasts 2 s.
+func (r *rig) command(qos byte) {
+	m := message{Topic: "door", QoS: qos, Payload: []byte("unlock")}
+	encoded := m.Encode()
+	it := item{id: r.broker.newID(), size: len(encoded), message: encoded, qos: qos, expires: after(r.broker.now(), 2), commanded: true}
+	r.broker.route(nil, &m, &it)
+}
+
+const lapsedCommand = `client "lock": dropped 1 message for it, because they passed their mqtt_out's expiry on their way to its host`
+
+func TestACommandThatExpiresOnItsWayToItsHostIsReported(t *testing.T) {
+	for name, stall := range stalls {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			lock := r.hosts[1].client(lasting("lock"), filter{Text: "door", QoS: 1})
+			r.command(1)
+			stall(r)
+			r.hosts[1].away = false
+			lock.expect()
+			lock.close()
+			r.hosts[1].client(lasting("lock")).expect()
+			r.expectReports(lapsedCommand)
+		})
+	}
+}
+
+func TestACommandThatExpiresAsItIsSentAgainFreesItsIdentifier(t *testing.T) {
+	r := newRig(t)
+	first := r.hosts[1].client(lasting("lock"), filter{Text: "door", QoS: 2})
+	r.command(2)
+	r.settle()
+	first.close()
+	r.settle()
+	lock := r.hosts[1].connect(lasting("lock"))
+	r.hosts[1].sendUp()
+	stalls["host"](r)
+	r.hosts[1].away = false
+	if r.settle(); len(lock.orders) != 2 || lock.orders[1].Kind != brokerlink.PubRel {
+		t.Fatalf("the lock got %v", lock.orders)
+	}
+	r.expectReports(lapsedCommand)
+}
+
+func TestOnlyABatchWithDeadlinesWaitsForTheLeadersTime(t *testing.T) {
+	batch := brokerlink.Batch{Dated: brokerlink.Moment{Term: 7, At: 1}}
+	if !brokerlink.CanTime(batch.Append(nil), 6) {
+		t.Error("a plain batch waits")
+	}
+	batch.Deadlines = []brokerlink.Deadline{{Left: time.Second}}
+	if data := batch.Append(nil); brokerlink.CanTime(data, 6) || !brokerlink.CanTime(data, 7) {
+		t.Error("its term is not what decides")
+	}
+}
