@@ -39,7 +39,7 @@ Percent of the time down, as the mean of four schedules of 50 years:
 
 Without farewells (`--unannounced`), a server and a Pi are down 4.88, and three boards 0.019. Knowing batteries (`--unrecognised`) changes nothing over 50 years, since it gains only a home's first night.
 A separate model of the rules before flags had three boards at 8.0, and agrees with this one where the rules are the same: 70.9 for a server, and 5.0 for a server and a Pi without farewells.
-Real hosts answered the stories in `internal/lab/year/testdata` as the model does.
+Real hosts answered the stories in `internal/lab/year/stories.txt` as the model does.
 
 Four fifths of what is left to a server and a Pi is the wait after a power cut or a pulled plug, and one of those in a holiday weighs as much as dozens of others. That is why the schedules differ so much.
 

@@ -59,10 +59,10 @@ func newBody(names []string, options Options) *body {
 	b := &body{Options: options, now: founded, view: &view.View{Height: uint64(len(names)), Members: make([]view.Member, len(names))}}
 	for i, name := range names {
 		m := &b.view.Members[i]
-		if m.ID, m.Name = view.MemberID(i+1), name; !isA(name, "board", "phone") {
+		if m.ID, m.Name = view.MemberID(i+1), name; Stores(name) {
 			m.Offers = []string{view.Storage}
 		}
-		if m.Remote = isA(name, "coop"); !isA(name, "tablet", "phone") {
+		if m.Remote = isA(name, "coop"); Listens(name) {
 			m.Addrs = []string{name}
 		}
 		b.hosts = append(b.hosts, &host{Member: m, boot: 1, since: founded, staysSince: founded, fitAt: founded})
@@ -115,7 +115,7 @@ func (b *body) leave(h *host, why cause) {
 		b.powerless++
 	case why == halt && !b.Unannounced && h.ready():
 		h.keeper = b.keeperFor(h)
-	case why == sleep && portable(h.Name):
+	case why == sleep && Portable(h.Name):
 		h.sleeping = true
 		b.step()
 		h.sleeping = false
@@ -123,7 +123,7 @@ func (b *body) leave(h *host, why cause) {
 	if h.absences++; h.absences == 1 {
 		h.since = b.now
 	}
-	if why == sleep || why == vanish || why == dark && (portable(h.Name) || h.Remote) {
+	if why == sleep || why == vanish || why == dark && (Portable(h.Name) || h.Remote) {
 		return
 	}
 	h.rebooted, h.answered = true, 0

@@ -96,7 +96,7 @@ func (b *body) gather() *holders.Facts {
 			f.Ready = append(f.Ready, h.ReplicaID)
 		}
 		if h.up() {
-			condition := msg.Condition{Battery: portable(h.Name) && !b.Unrecognised, Sleeping: h.sleeping && !b.Unrecognised}
+			condition := msg.Condition{Battery: Portable(h.Name) && !b.Unrecognised, Sleeping: h.sleeping && !b.Unrecognised}
 			f.Hosts = append(f.Hosts, holders.Host{
 				Host: view.Host{Member: h.ID, Boot: h.boot}, Greeted: true, Hello: msg.Hello{Stores: true, ReplicaID: h.disk, Condition: condition},
 				Holdings:  msg.Holdings{ReplicaID: h.disk, Height: b.view.Height},

@@ -137,7 +137,7 @@ func (s *schedule) days(names []string) {
 		for _, person := range []string{"1", "2"} {
 			r := s.routine(n%7 >= 5, outing, bedtime)
 			for host, name := range names {
-				if !portable(name) || !strings.HasSuffix(name, person) {
+				if !Portable(name) || !strings.HasSuffix(name, person) {
 					continue
 				}
 				for _, awake := range s.uses(name, r) {

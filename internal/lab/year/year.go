@@ -2,7 +2,7 @@
 //
 // Who holds and who is a sleeper is decided by the product's own holders.Steward. Elections, roll calls and farewells
 // are modelled, and take no time, but a leader that needs the remote holder after an outage first fetches its log. Nobody vouches.
-// testdata/stories.txt has what real hosts answered in the same situations.
+// stories.txt has what real hosts answered in the same situations.
 // Every schedule is an assumption, and none was measured in a home.
 //
 // A member's name says what it is. A server or a pi stays on and offers storage, and a board stays on and offers none.
@@ -93,4 +93,11 @@ func isA(name string, kinds ...string) bool {
 	return slices.ContainsFunc(kinds, func(kind string) bool { return strings.HasPrefix(name, kind) })
 }
 
-func portable(name string) bool { return isA(name, "laptop", "tablet", "phone") }
+// Portable reports whether a member of this name has a battery.
+func Portable(name string) bool { return isA(name, "laptop", "tablet", "phone") }
+
+// Stores reports whether it offers storage.
+func Stores(name string) bool { return !isA(name, "board", "phone") }
+
+// Listens reports whether it can be dialled.
+func Listens(name string) bool { return !isA(name, "tablet", "phone") }

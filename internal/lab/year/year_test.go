@@ -1,8 +1,6 @@
 package year
 
 import (
-	"os"
-	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -10,18 +8,9 @@ import (
 
 func TestTheModelAgreesWithRealHosts(t *testing.T) {
 	testkit.Long(t)
-	text, err := os.ReadFile("testdata/stories.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for line := range strings.Lines(string(text)) {
-		if strings.HasPrefix(line, "#") {
-			continue
-		}
-		fields := strings.Split(line, "|")
-		name, want := strings.TrimSpace(fields[0]), strings.TrimSpace(fields[3])
-		if got, err := Tell(fields[1], strings.Split(strings.TrimSpace(fields[2]), ", ")); err != nil || got != want {
-			t.Errorf("%s: the model says %q (%v), and real hosts said %q", name, got, err, want)
+	for _, story := range Stories() {
+		if got, err := Tell(story.Home, story.Steps); err != nil || got != story.Answers {
+			t.Errorf("%s: the model says %q (%v), and real hosts said %q", story.Name, got, err, story.Answers)
 		}
 	}
 }
