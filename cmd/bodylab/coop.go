@@ -28,7 +28,8 @@ func coopCommand() *cobra.Command {
 			}
 		}
 		return errors.Join(where.check(), checkProgram(options.Shape, options.Size), within("favoured", options.Favoured, 0, options.Homes),
-			within("homes", options.Homes, 1, 12_000), within("rate", options.Rate, 0.01, 5000), within("out", options.Out, 0, 1), within("bystanders", options.Bystanders, 0, 1000))
+			within("homes", options.Homes, 1, 12_000), within("street", options.Street, 1, town.MaxStreet),
+			within("rate", options.Rate, 0.01, 5000), within("out", options.Out, 0, 1), within("bystanders", options.Bystanders, 0, 1000))
 	}
 	cmd := command("coop", "Measure a machine that is the relay and remote holder of many homes", check, func(cmd *cobra.Command) error {
 		return where.with(cmd.Context(), func(cluster *hosts.Cluster) (err error) {
@@ -53,6 +54,7 @@ func coopCommand() *cobra.Command {
 	where.flags(flags)
 	programFlags(flags, &options.Seed, &options.Shape, &options.Size)
 	flags.IntVar(&options.Homes, "homes", 750, "how many homes, each of two hosts")
+	flags.IntVar(&options.Street, "street", 1, "how many hosts share a process; more save memory, but wait for one thread and one collector")
 	flags.IntVar(&options.Favoured, "favoured", 25, "how many of the homes go first on their cores, as if they had their own")
 	flags.IntVar(&options.Bystanders, "bystanders", 12, "further homes without a co-op, whose waits come only from sharing cores")
 	flags.Float64Var(&options.Rate, "rate", 5, "inputs a second for each home")

@@ -19,8 +19,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 )
 
-// streetHosts at most share a process, which keeps it under common limits on open files.
-const streetHosts = 125
+// MaxStreet is the most hosts that can share a process under common limits on open files.
+const MaxStreet = 125
 
 // ServeStreet runs so many hosts in this process, each with its own folder, key, port and store, until ctx ends.
 // Each line of profiles names the file for its CPU profile from then on.
@@ -57,8 +57,9 @@ type row struct {
 }
 
 // extend adds hosts, whose processes are so much nicer than this one.
-func (r *row) extend(bodylab, dir string, homes, niceness int, conditions hosts.Conditions) error {
-	streets, dirs := (homes+streetHosts-1)/streetHosts, make([]string, homes)
+func (r *row) extend(o *Options, dir string, homes, niceness int, conditions hosts.Conditions) error {
+	streets, dirs := (homes+o.Street-1)/o.Street, make([]string, homes)
+	var ready []io.Reader
 	for first := range streets {
 		street, count := fmt.Sprint(dir, len(r.streets)), 0
 		for home := first; home < homes; home, count = home+streets, count+1 {
@@ -68,18 +69,26 @@ func (r *row) extend(bodylab, dir string, homes, niceness int, conditions hosts.
 		if err := lab.WriteConditions(street, conditions); err != nil {
 			return err
 		}
-		if err := r.start(street, exec.Command("nice", "-n", strconv.Itoa(niceness), bodylab, "street", "--dir", street, "--hosts", strconv.Itoa(count))); err != nil {
+		output, err := r.start(street, exec.Command("nice", "-n", strconv.Itoa(niceness), o.Lab, "street", "--dir", street, "--hosts", strconv.Itoa(count)))
+		if err != nil {
 			return fmt.Errorf("starting the hosts in %s: %w", street, err)
+		}
+		ready = append(ready, output)
+	}
+	for i, output := range ready {
+		if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
+			return fmt.Errorf("waiting for the hosts in %s: %w", filepath.Dir(dirs[i]), err)
 		}
 	}
 	r.dirs = append(r.dirs, dirs...)
 	return nil
 }
 
-func (r *row) start(street string, cmd *exec.Cmd) error {
+// start returns the output on which a street says that its hosts run.
+func (r *row) start(street string, cmd *exec.Cmd) (ready io.Reader, err error) {
 	log, err := os.Create(street + ".log")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer log.Close()
 	r.logs = append(r.logs, log.Name())
@@ -88,15 +97,14 @@ func (r *row) start(street string, cmd *exec.Cmd) error {
 	cmd.Stderr, cmd.SysProcAttr = log, lab.Child()
 	profiles, err := cmd.StdinPipe()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	ready, err := cmd.StdoutPipe()
+	ready, err = cmd.StdoutPipe()
 	if err := errors.Join(err, cmd.Start()); err != nil {
-		return err
+		return nil, err
 	}
 	r.streets, r.profiles = append(r.streets, cmd), append(r.profiles, profiles)
-	_, err = bufio.NewReader(ready).ReadString('\n')
-	return err
+	return ready, nil
 }
 
 // profile has each street begin a new profile, in a file whose name starts with prefix.

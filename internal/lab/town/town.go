@@ -32,6 +32,8 @@ type Options struct {
 	// Homes each have a program of Size components, which gets Rate inputs a second.
 	Homes, Size int
 	Rate        float64
+	// Street is how many hosts share a process, and so one thread and one collector.
+	Street int
 	// Favoured is how many of them go first on the cores that they share. A real home has its own, so
 	// only these show what the co-op's loss costs a home, and not what it costs to have all react at once.
 	Favoured int
@@ -108,7 +110,7 @@ func (t *town) build(ctx context.Context, cluster *hosts.Cluster) (err error) {
 	uplink := hosts.Conditions{Link: t.Trip.String(), Far: []string{holder.Key.String()}}
 	for name, r := range map[string]*row{"servers": &t.servers, "boards": &t.boards} {
 		dir := filepath.Join(t.HomesDir, name)
-		if err := errors.Join(r.extend(t.Lab, dir, t.Favoured, 0, uplink), r.extend(t.Lab, dir, len(t.homes)-t.Favoured, crowdNiceness, uplink)); err != nil {
+		if err := errors.Join(r.extend(&t.Options, dir, t.Favoured, 0, uplink), r.extend(&t.Options, dir, len(t.homes)-t.Favoured, crowdNiceness, uplink)); err != nil {
 			return err
 		}
 	}
