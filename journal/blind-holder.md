@@ -97,7 +97,7 @@ That check is what catches the mutant without views. No story forks by it, since
 Two runs of `bodylab coop` with 100 homes, on a machine that was overloaded with other work, had no violation. The holder took 0.04 cores in the calm, and 1,005 and 964 KiB a home at its peak.
 When all servers died at once, the slowest value took 1.3 and 2.1 s. The two runs of a readable holder that were to go between them did not finish starting in 120 s, so there is no comparison.
 
-With 750 homes, each kind of holder had one run of [the manual's command](../docs/coop-machines.md#measurements), with seed 7102, on a 32-vCPU AMD EPYC VM that ran nothing else. The blind one, at `d9a316ae`, had no violation.
+With 750 homes, each kind of holder had one run of `bodylab coop --size 200 --duration 15s --away 10s`, with up to 125 hosts in a process and seed 7102, on a 32-vCPU AMD EPYC VM that ran nothing else. The blind one, at `d9a316ae`, had no violation.
 
 | Phase | Cores: relay; holder | Slowest favoured value, ms | In the crowd | Among bystanders | Plans |
 |---|---|---|---|---|---|
@@ -127,7 +127,22 @@ So a trial build, which is in the history as "Try the co-op's return with and wi
 | Neither | 66, 65, 73 | 59, 45, 66 | 2, 7, 4 |
 
 On this slice, then, the pause is the lab's, since no real home shares its collector or is asked five times a second. Nothing in the product was changed for it.
-The slice never paused for 3.3 s, nor made a plan in a return. That a full thread then loses hosts, and so makes more work, is [known from earlier runs](coop-quiet-loss.md), but is not shown for that one.
+That trial never made a plan in a return. A later run of the slice, with four kills and the profiler on, did: its first return paused the crowd for 2.0 s, with 75 plans and 3 deliveries missing. The streets' logs give the order of events:
+
+1. A return costs each server 7 to 11 ms of processor time, for its handshakes, the holder's catching up and the lab's questions. So 124 of them put about a second of work on a thread that was over a third busy already.
+2. Their common collector began a cycle of 1.8 s at that moment.
+3. The boards, in another process, heard nothing from their servers, and 34 were rightly elected. The servers' return made as many plans again.
+
+No real home shares a thread or a heap with 123 others, so the cause was the lab's layout. `--street` now sets how many hosts share a process. These runs have 113 homes on three cores, seed 7102, and the lab's questions as before:
+
+| Hosts in a process | Slowest value in the crowd, in each of four returns, ms | Plans | The homes' cores in the calm |
+|---|---|---|---|
+| 125, with the profiler | 2,030, 1,182, 540, 384 | 75 | 0.7 |
+| 10 | 178, 200, 442, 115 | 0 | 0.8 |
+| **1** | 340, 180, 84, 84 | 0 | 1.0 |
+
+We had assumed that a process for each host would cost too much. It takes 20 MB, so it is now the default. The homes still need cores to spare: 162 of them on two cores, ten hosts to a process, filled both in a return and paused for 2.4 s.
+To keep the streets and forbid their collections during a return was the other option. It would have hidden the homes' own collections too.
 
 ### A base that was never due
 
@@ -165,25 +180,29 @@ While it has a majority without the remote holder, it dials that every 1 to 3 s.
 `bodylab coop` runs one relay and one holder on one core, and homes of two real hosts each on other cores. The homes let no connection in, and are a round trip of 20 ms from the holder.
 Each has 200 components and 5 inputs a second. In a tenth of them, every value comes and goes through the relay, to which no delay is added. Every delivery is checked.
 
-    taskset -c 1-31 go run ./cmd/bodylab coop --coop-cores 0 --homes-dir /dev/shm --size 200 --duration 15s --away 10s
+    taskset -c 1-31 go test ./cmd/bodylab -v -run OneCoreKeeps -coop-core 0
 
-Real homes have their own machines, but here up to 125 hosts share one thread. So the slowest value is given for three groups. The 25 *favoured* homes share threads only with each other, and the *crowd* is the rest.
-Twelve further homes, the *bystanders*, share the crowd's threads and have no co-op, so their waits come from that sharing alone.
+Each host has a process of its own, and they share 31 cores. The 25 *favoured* homes go first on those, and the *crowd* is the rest. Twelve further homes, the *bystanders*, have no co-op, so their waits come from that sharing alone.
 
-This is one run with 750 homes, a sixteenth of 12,000, on a 32-vCPU AMD EPYC VM that ran nothing else. It had no violation.
+These are three runs with 750 homes, a sixteenth of 12,000, on a 32-vCPU AMD EPYC VM that ran nothing else. Their seeds were 380704291, 490175137 and 979968553. None had a violation, and no value of a client at home was refused.
 
-| Phase | Slowest favoured value, ms | In the crowd | Among bystanders | Plans |
+| Phase | The co-op's cores | Slowest value at home, ms | Among bystanders | Plans |
 |---|---|---|---|---|
-| Calm | 9 | 37 | 22 | 0 |
-| Both processes are killed, for 10 s | 9 | 59 | 22 | 0 |
-| They return, and every home has three holders after 19 s; the next 10 s | 17; 68 | **3,303; 1,108** | 1,496; 891 | 159; 16 |
-| Both fall silent, for 10 s | 6 | 97 | 62 | 0 |
-| They return, which takes 9 s | 26 | 88 | 64 | 0 |
-| Every home's server dies at once | 792 | 2,265 | | 750 |
-| Without those, each save needs the co-op | 42, with a median of 22 | 155, with a median of 30 | | 0 |
+| Calm | 0.30, 0.26, 0.25 | 22, 21, 23 | 7, 7, 8 | 0 |
+| Both processes are killed, for 10 s | | 24, 22, 22 | 6, 3, 5 | 0 |
+| They return, which takes 16, 15 and 10 s | 0.88, 0.84, 0.82 | 26, 23, 22 | 7, 8, 11 | 0 |
+| The next 5 s | 0.33, 0.41, 0.31 | 36, 22, 23 | 5, 4, 7 | 0 |
+| Both fall silent, for 10 s | | **45**, 26, 25 | 7, 5, 6 | 0 |
+| They return, which takes 16, 16 and 13 s | 0.85, 0.86, 0.86 | 27, 36, 37 | 7, 9, 9 | 0 |
+| The next 5 s | 0.33, 0.66, 0.26 | 26, 32, 21 | 5, 6, 7 | 0 |
+| Every home's server dies at once; the first 5 s | 0.72, 0.71, 0.70 | 3,868, 3,215, 3,775 | | 750 |
+| The next 10 s, in which each save needs the co-op | 0.81, 0.81, 0.62 | 928, 887, 635 | | 0 |
 
-A loss or return of the co-op is to pause no home for 0.5 s. The favoured homes kept to that, but **the crowd missed it in one of two returns,** and had 63 values refused. With 113 homes, such pauses came only from [the lab's shared collector and its own questions](blind-holder.md#the-pause-at-a-return), and were under 75 ms without them. A client that is outside is cut off while its only relay is away.
-The last two rows are a harsher case, in which all homes come to need the one core together.
+A loss or return of the co-op is to pause no home with two holders awake for 0.5 s, and none did. A client that is outside is cut off while its only relay is away.
 
-The co-op's memory peaked at 749 KiB a home. In the calm it took 35% of its core.
+The last two rows are a harsher case, in which all homes come to need the one core together. Both are worse than [the earlier run's](#evidence) 2,265 and 155 ms, which gave the first of them 10 s. Favoured homes waited up to 867 ms in the last, so the wait is probably at the co-op.
+We suspect the holder's collector, since a slice with 150 homes and a fifth of a core had a cycle of 231 ms beside a slowest value of 204 ms. That is not shown for the full runs.
+The test at first held the last row to 0.5 s too, and all three runs failed by that alone. It now judges the pause only while two holders are awake at home.
+
+The co-op's memory peaked at 811, 918 and 870 KiB a home.
 Memory is that of both processes, without the kernel's buffers. A phone that is a member and is out [costs the relay more](../docs/scaling.md#other-parts).

@@ -50,6 +50,7 @@ To clear every report after some quiet time was the other option. It would hide 
 `BODYLINE_FULL=1 go test ./e2e/coop -run EnrolledHomes -town-homes 30` puts each home behind a router, with two hosts and the broker model's devices. Five homes are down at a time, by a kill, a reboot or a power cut, and once the co-op is too. A rollout is run again whenever it stops.
 On three cores, no device saw a violation, and the rollout reached all thirty. Seven homes needed a `dismiss`, each because the model's devices do not mark their repeats at QoS 2. The list of visits then had exactly the two homes whose hosts were left dead.
 With `-town-seed 2` it was the same, with five dismissals. A first run never became healthy, and had no violation either. The model's visitor hangs up on its messages, which the broker rightly kept reporting, so it now comes only at the end.
+With seeds 9041, 27183, 5519 and 88007, on a later build, it was the same again, with four to seven dismissals.
 
 While homes keep failing, a rollout keeps stopping, since it cannot tell a power cut from a program that takes its hosts down.
 

@@ -47,4 +47,6 @@ A machine that sleeps without a battery is known only once it has slept. And a m
 
 The model recovers a dead lone holder when its replacement comes, after two days, and does not count what that loses. No schedule was measured in a home.
 
+None of the model's stories had a remote holder at first, and nothing could play them again. Seven now have one, of which two were drawn at random. `go test ./e2e/coop -run YearlyModel -year-stories -parallel 30 -timeout 20m` plays all 24 on real hosts, which answered every question as the model does. The questions are seconds apart, so they do not check the 3 s of a fetch.
+
 Five stories run in the simulator under all its checkers (`go test ./internal/lab/sim -run 'Seat|ChoiceOfHolders' -seat-seeds 20`), and `e2e/holders/choice_test.go` has the join and the night on real hosts.

@@ -14,7 +14,7 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 - One Body of 6,400 [never settled](bugs/body-never-settled.md).
 - A Body [had not recovered 60 s after room returned](bugs/full-holder-keeps-restarting.md) to a full disk, in one run of 16.
 - One flood of about forty [took 10 s](commit-cost.md), where the others took under 1 s.
-- Homes that shared threads [paused for up to 3.3 s](../docs/coop-machines.md#measurements) while their co-op's holder went or returned.
+- When 750 homes all needed their co-op's one core for each save, [some values took 0.9 s](blind-holder.md#the-run-with-750-homes-in-full).
 - With 216 Bodies, the first run on each of two fresh machines [fell behind](remaining-costs.md).
 - Under heavy load, `TestAQueueBehindAnEarlierConnectionsVersionIsNotRepeatedAfterACrash` once lacked the report of a broker's crash, and a worker's overlong line once ran into its timeout. The first did not recur in 340 runs.
 - With 3 GiB of address space each, three hosts ran out of it on one value of 300,000 wide records, in one run of nine.

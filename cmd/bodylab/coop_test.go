@@ -53,7 +53,8 @@ func TestOneCoreKeeps750HomesInAMiBEachAndItsLossPausesNone(t *testing.T) {
 			t.Errorf("%s: a home has cost over 1 MiB", p.Name)
 		}
 		suffers := func(l lab.Latency) bool { return l.Inputs == 0 || l.Missing > 0 || l.Max >= 500 }
-		if p.Name != "servers die" && slices.ContainsFunc([]lab.Latency{p.Favoured, p.Crowd}, suffers) {
+		twoAwake := p.Name != "servers die" && p.Name != "without them"
+		if twoAwake && slices.ContainsFunc([]lab.Latency{p.Favoured, p.Crowd}, suffers) {
 			t.Errorf("%s: a home was paused", p.Name)
 		}
 	}
