@@ -24,10 +24,12 @@ import (
 // peerPatience is how long a peer may take to start, or to become whole again.
 const peerPatience = 2 * time.Minute
 
-// forwarder is another broker, which only forwards.
+// forwarder is another broker, which only forwards, unless folds is set.
 type forwarder struct {
 	setup
 	addrs []string
+	// folds says that the last process answers the devices, and so counts as a server.
+	folds bool
 	// processes has the nodes, and then any helper that they need.
 	processes    []*process
 	reservations []io.Closer
@@ -103,11 +105,13 @@ func awaitBroker(ctx context.Context, addr string) (err error) {
 	return err
 }
 
-func (f *forwarder) ways() ways { return ways{mqtt: f.addrs} }
+func (f *forwarder) ways() ways { return ways{mqtt: f.addrs, folds: f.folds} }
 
 func (f *forwarder) pids() (pids []int) {
-	for _, p := range f.processes[:len(f.addrs)] {
-		pids = append(pids, p.cmd.Process.Pid)
+	for i, p := range f.processes {
+		if i < len(f.addrs) || f.folds {
+			pids = append(pids, p.cmd.Process.Pid)
+		}
 	}
 	return pids
 }
@@ -148,11 +152,15 @@ func (f *forwarder) close() {
 	}
 }
 
-// startMosquitto runs one server, which acknowledges from its memory.
 func startMosquitto(ctx context.Context, s setup) (system, error) {
+	return newMosquitto(s, cmp.Or(s.program, "mosquitto")).start(ctx)
+}
+
+// newMosquitto sets up one server, which acknowledges from its memory.
+func newMosquitto(s setup, program string) *forwarder {
 	f := &forwarder{setup: s, whole: func(context.Context) (int, error) { return 0, nil }}
 	f.addrs = f.reserve(1)
-	f.add(nil, cmp.Or(s.program, "mosquitto"), "-c", f.write("mosquitto.conf", `listener %s 127.0.0.1
+	f.add(nil, program, "-c", f.write("mosquitto.conf", `listener %s 127.0.0.1
 allow_anonymous true
 persistence true
 persistence_location %s/
@@ -160,7 +168,7 @@ set_tcp_nodelay true
 max_inflight_messages 1000
 max_queued_messages 1000000
 `, portOf(f.addrs[0]), s.dir))
-	return f.start(ctx)
+	return f
 }
 
 func startNATS(ctx context.Context, s setup, syncInterval string) (_ system, err error) {

@@ -49,6 +49,7 @@ var starters = map[string]func(context.Context, setup) (system, error){
 	"mosquitto":   startMosquitto,
 	"nats":        func(ctx context.Context, s setup) (system, error) { return startNATS(ctx, s, "2m") },
 	"nats-synced": func(ctx context.Context, s setup) (system, error) { return startNATS(ctx, s, "always") },
+	"node-red":    startNodeRed,
 	"rabbitmq":    startRabbitMQ,
 }
 
