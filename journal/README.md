@@ -78,6 +78,7 @@ today's are in [performance](../docs/performance.md).
 | [The two ends of a wave](sends.md) | One operation and one receipt, and why that gained little. |
 | [A quiet host](idle.md) | Rare beats, and memory given back. |
 | [The figures](figures.md) | One script takes them. Every run, beside the released commit. |
+| [The missed targets](misses.md) | The floor, the profile and the failed attempts of each. |
 | [The baseline](baseline.md) | The first version's figures. |
 
 | Clients and operators | Decision |

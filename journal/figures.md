@@ -440,3 +440,89 @@ own. Cells are the range of three runs.
 | A host joins 12.5 MiB | 152 |
 | All killed, until a value is read | 139 |
 | The same with 12.5 MiB waiting | 333 |
+
+## As published for `64583b14`
+
+The figures below are of earlier commits on quieter machines, the first from just before release `776ca872`. *First version* is commit `bc550b5`, from before any tuning, and *NATS* is the [hand-tuned layout](../bench/README.md). A dash was not measured.
+
+| Figure | Target | `64583b14` | `5e5ee99` | First version | NATS |
+|---|---|---|---|---|---|
+| Recovery, killed, ms | | 45 (92) | 50 (115) | 53 (157) | 5,489 (14,405) |
+| The same for a leader, without the wait for an input | 10, **missed** | 21 (36) | 21 (35) | – | – |
+| Recovery, silent, ms | 50 (100), **missed** | 60 (101) | 80 (122) | 387 (2,256) | 5,228 (8,300) |
+| Worst pause as those hosts return, ms | 50 | 26 | 29 | – | – |
+| Two cores: p99, ms | 2.5, **missed** | 5.2 (10) | 6.0 (7.6) | 16 (22) | 24 (639) |
+| Two cores: CPU an input, µs | 75, **missed** | 124 (130) | 128 (142) | 352 (359) | 334 (334) |
+| The largest host's memory, MiB | 50, **missed** | 54 (54) | 47 (47) | 52 (52) | 44 (45) |
+| 60 Bodies: p99, ms | 40, **missed** | 49 (54) | 50 (52) | overloaded | 463 (762) |
+| 60 Bodies: CPU an input, µs | 6, **missed** | 16 (18) | 19 (23) | overloaded | 40 (41) |
+| 60 Bodies: bytes to disk an input | no more, **missed** | 242 (253) | 227 (231) | overloaded | 788 (845) |
+| At 3 inputs a second: hosts' CPU, % of a core | 1.5, **missed** | 2.2 (2.4) | 1.8 (2.1) | 9.1 (15) | 4.4 (4.4) |
+| The same: bytes to disk an input | no more, **missed** | 3,218 (8,728) | 1,609 (2,511) | 48,957 (50,127) | 40,180 (40,375) |
+| Peak, thousands of inputs a second | 2,000 and twice NATS, **missed** | 1,125 (825) | 1,425 (1,125) | 163 (119) | 1,050 (825) |
+| The largest host at that peak, MiB | | 222 (223) | 323 (329) | – | 270 (282) |
+
+A recovery includes the wait for an input on the quietest path. In one of the three runs of 60 Bodies, they made 93 needless plans, which is about what [one host's stall of 150 ms](recovery-steps.md) causes.
+The peak was a fifth lower than that of `5e5ee99`, probably because of [a collector setting](collector.md) that has since changed.
+Memory has grown since `5e5ee99`, mostly by pages of a larger program file. A quiet Body writes more, because it keeps [traces](../docs/traces.md#cost).
+
+| Figure | Target | `64583b14` | `5e5ee99` |
+|---|---|---|---|
+| Recovery, silent, on bad Wi-Fi, ms | 750 (1,500) | 709 (1,132) | 724 (890) |
+| Recovery with round trips of 100 ms, killed or silent, ms | 2,500 | 674 (1,147) | 708 (1,120) |
+| An idle reader's host goes silent, ms from the next value | 250, **missed** at worst | 182 (285) | – |
+| An idle sender's, likewise | 250 | 186 (216) | – |
+| Worst pause as a host leaves, ms | 50, **missed** | 55 | 117 |
+| The same with 1 GiB of state, in seven losses | 50, **missed** | 66 | – |
+| A home's links and disks: p99, ms | 16, **missed** | 18 (22) | 20 (111) |
+| The same, with paths ten times as deep | 16 | 16 (21) | 18 (83) |
+| The largest host under a backlog of 256 MiB, in MiB | 128, **missed** at worst | 115 to 128 (169), on a [busy machine](backlog-memory.md) | 153 (164) |
+
+| Burst | Time, s | Other devices' p99, ms | | Tenfold: s; p99; MiB |
+|---|---|---|---|---|
+| 1,000 connections | 0.26 | 43 (44) | met | 2.5; 356; 192 |
+| Retaining 20,000 topics | 0.32 | 46 (61) | met | 3.2; 100; 133 |
+| Reading them by one filter | 0.24 | 48 (52) | met | 1.7; 50; 133 |
+| 50,000 messages to a reader | 0.51 | 57 (78) | met | 4.9; 14; 95 |
+| The same to a subscriber that reads nothing | 0.34 | 8 (9) | met | 4.5; 79; 117 |
+| 20 payloads of 2 MB | 0.64 | 90 (95) | met | 4.5; 58; 113 |
+| 1,000 webhooks at once, on four shared cores with no memory limit | 0.05 | 52 (62) | met, and none was refused | |
+
+After all six MQTT bursts, the largest host had peaked at 119 MiB, against a target of 128.
+The larger crowd had no memory limit, and was of 9,000, since 10,000 are past [one user's limit](../docs/broker.md#limits) with 20,000 open files.
+
+## Beside `3b4e5495`
+
+Several benchmarks shared one VM, each on cores of its own. They shared its disk too. Each version ran under its own lab, except that today's lab timed every house and every device.
+
+### The reference, at `2a556465`
+
+| Recovery, ms; the leader is lost first, and then every other time | Each loss |
+|---|---|
+| Killed | 55 47 64 62 77 59 83 54 39 46 44 69 30 86 47 38 39 44 26 34 51 60 34 58 |
+| `3b4e5495` | 65 28 42 83 61 39 84 44 32 70 43 41 31 110 42 42 68 70 56 61 54 38 34 32 |
+| `bc550b5` | 49 28 40 44 85 41 68 37 56 46 37 52 56 73 166 36 66 43 56 52 89 42 71 39 |
+| NATS | 6188 7699 4108 5302 7629 4452 5027 5205 7331 6337 6906 8114 |
+| A killed leader, without the wait for an input | 25 22 16 22 21 21 27 17 19 22 17 17 |
+| `3b4e5495` | 13 20 12 19 22 17 21 21 30 18 18 15 |
+| Silent | 53 41 59 58 56 65 59 57 59 52 58 54 51 46 50 56 54 57 64 64 56 46 63 78 |
+| `3b4e5495` | 52 43 58 59 80 58 88 68 51 70 61 76 52 80 98 44 83 55 66 58 70 60 53 70 |
+| `bc550b5` | 448 295 2054 360 399 285 2044 724 410 288 2051 309 850 285 2044 346 415 303 2076 290 410 286 2073 292 |
+| NATS | 5770 8068 4949 6563 4686 4668 4391 6819 6588 8462 6031 7908 |
+
+All hosts were up for 4 s before each loss, and not the usual 6. The medians of a kill differ by less than the wait for an input varies.
+
+| Figure | Now | `3b4e5495` | NATS |
+|---|---|---|---|
+| Peak, thousands | 1,275; 1,275; 1,425 | 1,050; 975; 1,125 | 488; 450; 450 |
+| The largest host then, MiB | 235; 233; 230 | 246; 229; 232 | 168; 174; 182 |
+| 60 Bodies: p99, ms | 44; 51; 104 | 49; 53; 40 | 319; 332 |
+| CPU an input, µs | 15.3; 15.4; 15.3 | 15.4; 13.8; 15.3 | 37.2; 36.8 |
+| Bytes to disk an input | 230; 235; 219 | 245; 246; 231 | 816; 811 |
+| Needless plans | 83; 80; 80 | 61; 80; 87 | |
+| Refilling 1 GiB on cards, s | 25.8; 24.7; 24.4 | 289 | |
+| Devices: highest rate | 35,000; 45,000; 37,500 | 40,000; 40,000; 37,500 | |
+| At 1,000 a second: p99, ms; CPU, µs | 3.1, 2.8, 3.8; 775, 739, 798 | 3.6, 2.8, 3.0; 832, 751, 740 | |
+
+Four runs of 150 s on bad Wi-Fi had no needless plan, and a p99 of 397, 471, 426 and 418 ms. The first version's peak was 206,250 three times, on a second VM. Its 60 Bodies were not run again.
+NATS's peak was under half of what it has been, and why was not traced. The needless plans among 60 Bodies were not traced either. They came in every run, where they once came in one of three.
