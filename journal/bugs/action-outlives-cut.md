@@ -14,7 +14,7 @@
 
 **Test.** `TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals`, which failed before.
 
-## Without a route (open)
+## Without a route
 
 An independent tester (a model) saw an at-most-once action arrive 3 s late in [a record check](../audit.md#screens-relays-and-expiry), after its host's own link had been down. `status` showed `overtaken`.
 A script then took that link down for 5 s under a busy repeatable effect. In the fourth try, one request came 6.5 s late, after 5,000 later ones. With the cable pulled at the switch instead, none came late in 12 tries.
@@ -27,6 +27,8 @@ A script then took that link down for 5 s under a busy repeatable effect. In the
 | The host's link went down, or it lost its address | 0 | 3 |
 | The server stopped reading | 0 | 1, and 0 later |
 
-So only the action's timeout ends such a connection. A fix must count probes too, but not those of a closed window.
+So only the action's timeout ended such a connection.
 
-**Test.** `TestAnActionThatFindsNoRouteIsDiscardedAfterItsLease` is marked to fail.
+**Fix.** Probes count too, while the server's window is open. That needs Linux 5.4, since earlier kernels do not show the window.
+
+**Test.** `TestAnActionThatFindsNoRouteIsDiscardedAfterItsLease` failed before. The tester's script then showed no late action in 12 tries.

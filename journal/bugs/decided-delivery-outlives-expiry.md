@@ -1,4 +1,4 @@
-# A delivery that the broker has decided outlives its expiry (open)
+# A delivery that the broker has decided outlives its expiry
 
 **Found by** an independent tester (a model), in the first [record check](../audit.md#screens-relays-and-expiry) that judged `expiry` by when a message arrives.
 
@@ -11,8 +11,21 @@ A script on three real hosts then showed it at the first try in each of these wa
 | The lock's host is cut off from the others for 4 s | 4.1 s |
 | The lock's host is paused for 4 s | 4.0 s |
 
-**Cause.** The leader judges the age in the step that orders the delivery. That order then waits until the step is saved and the subscriber's host has it, and nobody judges it again. The order has the lifetime that was left, but not the time from which that counts.
+**Cause.** The leader judged the age in the step that orders the delivery. That order then waited until the step was saved and the subscriber's host had it, and nobody judged it again. The order had the lifetime that was left, but not the time from which that counted.
 
 **Why no checker saw it.** [The simulator's](broker-outage-keeps-old-command.md#a-checker-in-the-simulator) compares the lifetime that a message shows with its true age, allows 5 s, and leaves out outages of all hosts. The tests of `expiry` have the message wait before that step, or in the queue of a session that is away.
 
-**Test.** `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` is marked to fail.
+**Fix.** A stored batch keeps each delivery's expiry. Whichever leader sends it adds the time that is left, by the members' steady time, and the subscriber's host judges that as it takes the batch.
+It holds back what has expired and tells the broker, which frees the identifier and the window, and reports an `mqtt_out`'s value. A host that does not yet have the leader's time keeps such a batch waiting until it has.
+A message that is sent again still outlasts MQTT 5's own expiry, as that standard requires.
+
+| Option | Why not, on paper |
+|---|---|
+| Close the connection, so that the broker judges what it sends again | A clean session would lose its other messages, and MQTT 5's own expiry would not be judged. |
+| The leader alone judges, as it sends the batch | That misses a host that is paused, and a batch that is sent ahead of its commit. |
+| Store the steady time in the order | It starts afresh when a majority restarts, which is the longest of these waits. |
+
+**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`. A wait after the host has taken the batch, as for a client that does not read, is not counted.
+
+**Tests.** With the host's judgement taken out, `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` and `TestACommandThatExpiresOnItsWayToItsHostIsReported` fail. The tester's script passed in all three ways, and so did one record check of 80 s with 33 faults.
+The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
