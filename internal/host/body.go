@@ -130,7 +130,7 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 }
 
 // SaveView returns once the host's folder has all that View has shown, but for the plan.
-func (b *Body) SaveView() error { return b.host.saver.flush() }
+func (b *Body) SaveView() error { return b.host.saver.flushBody(b.id) }
 
 func (b *Body) save(view *view.View) {
 	b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission, Further: *b.further.Load()})

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -27,8 +28,8 @@ type saver struct {
 	identity *identity
 	logger   *slog.Logger
 	wake     chan struct{}
-	// writing is held while files change.
-	writing sync.Mutex
+	// A Body's file changes under the lock for the first byte of its identity, so that few others wait for its syncs.
+	writing [256]sync.Mutex
 
 	mu      sync.Mutex
 	unsaved map[ident.Body]membership
@@ -65,28 +66,41 @@ func (s *saver) run(ctx context.Context) {
 }
 
 func (s *saver) flush() error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
 	s.mu.Lock()
-	batch := maps.Clone(s.unsaved)
+	ids := slices.Collect(maps.Keys(s.unsaved))
 	s.mu.Unlock()
-	for id, m := range batch {
-		if err := s.identity.save(m); err != nil {
+	for _, id := range ids {
+		if err := s.flushBody(id); err != nil {
 			return err
 		}
-		s.mu.Lock()
-		if latest := s.unsaved[id]; latest.View == m.View && maps.Equal(latest.Further, m.Further) {
-			delete(s.unsaved, id)
-		}
-		s.mu.Unlock()
+	}
+	return nil
+}
+
+func (s *saver) flushBody(id ident.Body) error {
+	s.writing[id[0]].Lock()
+	defer s.writing[id[0]].Unlock()
+	s.mu.Lock()
+	m, unsaved := s.unsaved[id]
+	s.mu.Unlock()
+	if !unsaved {
+		return nil
+	}
+	if err := s.identity.save(m); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if latest := s.unsaved[id]; latest.View == m.View && maps.Equal(latest.Further, m.Further) {
+		delete(s.unsaved, id)
 	}
 	return nil
 }
 
 // remove deletes the membership of a Body that has stopped.
 func (s *saver) remove(id ident.Body) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	s.writing[id[0]].Lock()
+	defer s.writing[id[0]].Unlock()
 	s.mu.Lock()
 	delete(s.unsaved, id)
 	s.mu.Unlock()
