@@ -28,4 +28,4 @@ A message that is sent again still outlasts MQTT 5's own expiry, as that standar
 **Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`. A wait after the host has taken the batch, as for a client that does not read, is not counted.
 
 **Tests.** With the host's judgement taken out, `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` and `TestACommandThatExpiresOnItsWayToItsHostIsReported` fail. The tester's script passed in all three ways, and so did one record check of 80 s with 33 faults.
-The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
+The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in about 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
