@@ -140,3 +140,5 @@ The two turns then ran into each other, by the lengths of their paths. The seed 
 
 From language 6, one block's timers of one time leave room between their ties, and an overdue timer has its own block's number there (`Origin.TieBehind`). The judge uses the same function, so the two tests whose names end in `AmongTimersOfOneTime` are the independent check. Both failed before.
 The room is finite, and timers that go ahead have none. We have not tried to fill it.
+
+Seed 7118172 then failed by a mistake of the judge's. It knew of a pause only by the calls that were made during it, and this one had none. A timer behind it rightly saw its own time, since later values had entered by the pause's end. The judge now goes by the returns that it is told.

@@ -169,6 +169,9 @@ func (j *Judge) noteStep(calls []runner.Testimony) {
 		j.firstStep, j.latestAtFirstStep = j.log.Time, max(j.latestAtPlan, j.log.LastSent())
 	}
 	j.paused = j.paused || slices.ContainsFunc(calls, func(told runner.Testimony) bool { return told.Paused != nil })
+	for back := range j.Returns { // No call may have been made in the pause.
+		j.paused = j.paused || back.Epoch == j.runners && back.At <= j.log.Time
+	}
 }
 
 // checkRest requires that nothing is left to do.
