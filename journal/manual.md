@@ -2,7 +2,7 @@
 
 The README and `docs/` state each rule once, on the page of its subject, in at most 33,000 words by `cat README.md docs/*.md | wc -w`. Flags are left to `--help`, Go's names to `go doc`, mechanisms to the comments beside their code, and stories to this journal.
 
-**The problem.** At `3b4e5495` the manual had about 62,000 words, and over half of the README listed bugs in private terms. A first rewrite left 39,900 at `2a556465`. Each fix had added its own sentence where the reader might meet the case, so a disk image or a lost QoS 0 message was explained on three pages.
+**The problem.** At `3b4e5495` the manual had about 62,000 words, and over half of the README listed bugs in private terms. A first rewrite left 39,900 at `2a556465`, and the steps below 32,620. Each fix had added its own sentence where the reader might meet the case, so a disk image or a lost QoS 0 message was explained on three pages.
 
 ## What each step gave
 

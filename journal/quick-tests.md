@@ -33,7 +33,7 @@ By `2a556465` the quick tests had grown past ten minutes again. These are single
 | `2a556465` | 13 min 12 s | 1,410 s | 2,492 | 725 s |
 | `fd6e635a`, which marks 363 more, those of over 0.8 s | 9 min 55 s | 1,130 s | 2,140 | 311 s |
 
-A few small builds shared the cores with the first run. We had expected a handful of slow tests to be the cause, but the 36 that took over 3 s made only about 160 s of the 725. The margin is thin, and marking can give little more:
+With the second run's cache and `-count=1`, the later `8f956a5b` took 6 min 44 s and 773 s of CPU. A few small builds shared the cores with the first run. We had expected a handful of slow tests to be the cause, but the 36 that took over 3 s made only about 160 s of the 725. The margin is thin, and marking can give little more:
 over three minutes pass before the first test starts, and `TestStories`, which checks every promise, takes most of the simulator's 88 s. What is left is to link fewer test binaries than 129.
 
 One test of each promise stays unmarked, whatever it takes. A known bug's test is long by its mark.
