@@ -186,7 +186,7 @@ A third tester (a model) compared the manual's promises with what the outside ch
 | `expiry` on actions, behind a `delay`, behind an `mqtt_in`, and on an `mqtt_out` | Nothing arrives over half a second past its expiry. A value is carried out or reported, and in the calm none expires while fresh. |
 | A cgroup for each host, which counts the page cache | No host is killed. The cgroups were of version 1, which a host does not read, so it was given `GOMEMLIMIT`. |
 
-The first runs found two wrong answers, both of them old: [a delivery that outlives its expiry](bugs/decided-delivery-outlives-expiry.md), and [an action that outlives its host's own link](bugs/action-outlives-cut.md#without-a-route-open).
+The first runs found two wrong answers, both of them old: [a delivery that outlives its expiry](bugs/decided-delivery-outlives-expiry.md), and [an action that outlives its host's own link](bugs/action-outlives-cut.md#without-a-route).
 Both showed only because the check goes by what a device gets and when, where the project's tests ask the Body.
 
 ## Eased checks that were put back
