@@ -83,3 +83,8 @@ With an hour allowed, all of it passed on two cores in one run of 57 minutes, of
 
 `TestEachTileWorksByTouchAndKey` failed in one run of ten, because the space bar did not switch a lamp off. A log of the page's events showed the key going down 136 ms after the tap and up at 164 ms, and no click.
 The button had lost its `:active` state in between, which Chromium seems to end 150 ms after a tap. The test now waits for that end before it presses the key, and those steps then passed 50 times in 50.
+
+## A secret that ended in "n"
+
+`TestTheCoopHasNothingThatItCouldRead` shows that its search works by finding each planted secret at home. Once it missed the remark in the program. The log's entries are compressed, and the remark stands before `\ninput`, which the program's JSON already has after another `\n`.
+So a random remark that ends in "n", as one in 32 does, loses that letter to a repeat. With such a remark the test failed three times in three. The search now counts any third of a secret, which also makes it stricter at the co-op.

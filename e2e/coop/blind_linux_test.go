@@ -42,7 +42,7 @@ func receiveText(d *Device, lines string) {
 // secrets are drawn while a test runs, since the hosts' binary has all its constants.
 type secrets map[string][]byte
 
-func word() string { return "x" + strings.ToLower(rand.Text()[:20]) }
+func word() string { return "x" + strings.ToLower(rand.Text()[:26]) }
 
 // plant puts one secret of each kind in a Body, and returns them with the texts that then wait.
 func plant(d *Device) (s secrets, texts string) {
@@ -59,10 +59,13 @@ func plant(d *Device) (s secrets, texts string) {
 	}, texts
 }
 
+// in takes any third of a secret for the secret, since compression can replace its ends by a repeat of what is beside them.
 func (s secrets) in(data []byte, found map[string]bool) {
 	for kind, secret := range s {
-		if bytes.Contains(data, secret) {
-			found[kind] = true
+		for i, third := 0, len(secret)/3; i < 3 && !found[kind]; i++ {
+			if bytes.Contains(data, secret[i*third:][:third]) {
+				found[kind] = true
+			}
 		}
 	}
 }
