@@ -32,3 +32,6 @@ So only the action's timeout ended such a connection.
 **Fix.** Probes count too, while the server's window is open. That needs Linux 5.4, since earlier kernels do not show the window.
 
 **Test.** `TestAnActionThatFindsNoRouteIsDiscardedAfterItsLease` failed before. The tester's script then showed no late action in 12 tries.
+
+**What no socket can recall.** A packet that waits for ARP has left its socket. With plain sockets and a cable that was pulled for 0.6 and 1.5 s, it arrived after 1.0 and 2.0 s, though the socket had been reset. After 2.5 s it never came.
+Two record checks each had one action that was a second late after such a short cut, which [promise 1](../../docs/promises.md#1-a-body-never-forks) allows.

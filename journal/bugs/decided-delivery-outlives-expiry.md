@@ -29,3 +29,11 @@ A message that is sent again still outlasts MQTT 5's own expiry, as that standar
 
 **Tests.** With the host's judgement taken out, `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` and `TestACommandThatExpiresOnItsWayToItsHostIsReported` fail. The tester's script passed in all three ways, and so did one record check of 80 s with 33 faults.
 The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in about 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
+
+## Behind the subscriber's link
+
+This is open. The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
+
+**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker does not.
+
+**Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` is marked to fail.
