@@ -81,8 +81,15 @@ These runs followed, in this order, each on 10 or 16 busy cores. [That entry](bu
 | 6035001 to 6050000 | `f81bbf45` | 1, the judge's mistake |
 | 6050001 to 6060000 | `1e9d3cf0` | 1, the same mistake |
 | 6060001 to 6070000 | `72b6688f` | 1, [a fault of the broker's](bugs/broker-turn-after-an-outage.md) |
+| 7000001 to 7010000 | `2a556465` | 0 |
+| 7100001 to 7103000 | A draft of `0523b78b` | 8, from a stricter judge that at first overlooked the broker's two outputs |
+| 7100001 to 7106000 | A later draft | 1, [a fault of the runner's](bugs/rare-swaps-in-the-one-test.md#a-timer-took-the-next-timers-turn) |
+| 7110001 to 7120000 | Nearly all of `0523b78b` | 1, the judge's mistake |
+| 7200001 to 7210000 | `8f956a5b` | 0 |
+| 7300001 to 7310000 | `51c7c90c` | 0 |
 
 A clean run of 10,000 does not show that no rarer cause is left, as the run after the first proved. Several of those that were found showed only once in all these seeds.
+Nor did the clean run on `2a556465` show any of the six faults that `0523b78b` and the two commits before it fixed. Five were found by reading or by other tests. 10,000 seeds take about 22 minutes of processor time.
 
 ## Broken runners
 
