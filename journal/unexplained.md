@@ -4,7 +4,7 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 
 - In the overloaded fleet of 12,000, at least 58 Bodies [had not delivered all saved values](where-the-time-goes.md#what-was-missing-at-the-end) 22 s after the load. Some had probably lost two disks before the first was replaced. The rest may have been late or stuck.
 - A confined command's rename between two of its folders [failed once](bugs/confined-rename-fails.md#one-failure) under the race detector, and not in 133 further runs of that test.
-- Under heavy load, `TestAForkThatOutgrowsTheCeilingWaitsAndLosesNothing` once found 5% fewer bytes than it expects in a Body that had reported its ceiling. A timer may have made room meanwhile.
+- On a starved machine, a retained message [once overtook the queue](bugs/retained-overtakes-queue.md) of an outside broker that had MQTT 3.1.1 and hid its name.
 - On slow cards, one run of the house had a p99 of 680 ms, where others had under 100.
 - A test of a held Body [failed once under load](steady-tests.md), so such a Body may have touched a device.
 - Ten minutes of bad Wi-Fi [refused 2.6% of inputs](failure-detection.md) on a busy disk, and two runs of many Bodies each made about 100 needless plans.
@@ -22,7 +22,7 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 - On a busy machine, saves slowed to as much as 1.8 s while a wiped holder was refilled at 1,500 inputs a second, and an at-most-once action fell 5.9 s behind. Two earlier runs of that load stayed within 1.2 s.
 - Under a deploy every 0.7 s, a `request` once stopped for 11 s after the leader, which ran it, was killed. It lost nothing, and 13 other runs of that build passed.
 - Of 900 seeds of `TestAHolderWithAVerySlowDiskLetsAnotherLead`, 349, 502 and 759 need a second election. Seed 221 of `TestAnOverfullBodyDrainsThroughDelays` [takes over a minute](bugs/timer-ahead-at-a-gate.md#in-a-body-that-stays-full).
-- `TestARunningHostThatJoinsAgainServesMQTT` failed in one run of nine.
+- `TestARunningHostThatJoinsAgainServesMQTT` failed once in about 70 runs.
 
 Two faults are suspected from reading, and have not been shown. Values that wait through over 255 jumps of the time may change places. So may the values of one timed component in the turn that an outage interrupts, since `firstBranch` in the runner compares more than their turn.
 

@@ -19,3 +19,6 @@ A [stale retained message](stale-retained.md) now follows the queue too, where o
 In 3.1.1 only added filters are subscribed at once. Their early replays with QoS 0 are discarded, and all filters are renewed after the queue.
 
 **Tests.** `TestARetainedMessageDoesNotOvertakeTheQueue`, its variant `AfterAnEditOfTheTopics`, and `TestARetainedMessageDoesNotOvertakeASlowQueue`, in which 494 of 500 messages were overtaken before. `TestSteadyTrafficDoesNotHoldUpARetainedMessage` guards the wait.
+
+**One failure.** At the lowest priority on a machine with three times more work than cores, the test's case `not known` once gave 0, 1, 2 and then the retained 101, so the queue was taken to be over after its first window.
+It did not recur in 3,300 further runs of that case, 2,400 of them with the broker's log on. For a broker that hides its name, the end of the queue still rests on a pause and a ping, since MQTT marks none.
