@@ -82,6 +82,7 @@ func newBody(h *Host, w *worker, m membership) *Body {
 	b.refusals = sync.OnceValue(b.openRefusals)
 	b.state.Store(&bodyState{view: m.View, replaced: make(chan struct{})})
 	b.further.Store(&m.Further)
+	h.noteVersion(m.View.Version)
 	b.Review()
 	b.frozen.Store(h.lab != nil && h.lab.stops(b.id))
 	return b
@@ -150,6 +151,7 @@ func (b *Body) noteFurther(seen map[string]replica.Position) {
 func (b *Body) publish(view *view.View, program *body.Program, running *MemberRun) {
 	if worthSaving(b.View(), view) {
 		b.save(view)
+		b.host.noteVersion(view.Version)
 	}
 	old := b.state.Swap(&bodyState{view: view, program: program, running: running, replaced: make(chan struct{})})
 	close(old.replaced)

@@ -104,6 +104,7 @@ type Host struct {
 	sleeping     atomic.Bool
 	shuttingDown atomic.Bool
 	lifted       atomic.Bool
+	highest      atomic.Int64
 	// portable is set on a laptop or a phone.
 	portable bool
 
@@ -152,7 +153,7 @@ func Open(options Options) (_ *Host, err error) {
 	}
 	listener, memberships, err := h.load()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps})
+		store.MakeRoom(filepath.Join(options.Dir, dataFolder), store.Options{Scraps: scraps, Version: h.highestVersion})
 		listener, memberships, err = h.load()
 	}
 	if err != nil {
@@ -173,6 +174,9 @@ func (h *Host) load() (listener *transport.Port, memberships []membership, err e
 	}
 	if memberships, err = h.identity.finishSuccession(); err != nil {
 		return nil, nil, err
+	}
+	for _, m := range memberships {
+		h.noteVersion(m.View.Version)
 	}
 	if err := h.checkWayBack(memberships); err != nil {
 		return nil, nil, err
@@ -202,7 +206,7 @@ func (h *Host) assemble(listener *transport.Port) {
 	listener.Listener = h.port
 	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Prover: (*prover)(h), MayDial: h.mayDial}
 	network.WebCertificate = Certificates(h.options.Dir).find
-	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Scraps: scraps, Sectors: &store.Sectors{GiveUp: h.givesUpStore}}
+	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Version: h.highestVersion, Scraps: scraps, Sectors: &store.Sectors{GiveUp: h.givesUpStore}}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)
 	}

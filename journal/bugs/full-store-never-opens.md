@@ -45,6 +45,9 @@ The table is renamed first, then cut, and then replaced, and any later start fin
 
 **What failed.** Pebble's check of sizes must be off beside such a table, so the store makes its own. The first version ignored the error of `SSTables`, which a comment elsewhere said could not come, and so opened with a table missing. The test of damage caught that.
 
-**Cost.** `3b4e5495` takes such a table for damage. So go back to it only once a host that was started on a full disk has its room again, by when a compaction has removed the table.
+**Going back.** `3b4e5495` takes such a table for damage, so at first a host could not go back until a compaction had removed it. An independent tester (a model) opened five stages of such a start with that release's store.
+It set the whole store aside after `MakeRoom`, and after an opening that was closed at once, but not after 3 s of running. A failed trial goes back by itself, and the store may have another Body's only copy.
+So tables are emptied only once one of the host's Bodies is at version 6. Until then a copy goes through the journal, as in that release, and is as slow as it was there. Without that second gate, a store at version 5 did not open beside half a copy.
+A higher format in the manifest would have made the release refuse instead. On paper, that needs room before any is freed, and replaces the file whose birth shows that the store is no copy.
 
-**Tests.** `TestAStoreWhoseReserveIsSpentOpensBesideHalfACopy` failed before. Others cut the power before each write of such a start, and damage each table beside the emptied ones.
+**Tests.** `TestAStoreWhoseReserveIsSpentOpensBesideHalfACopy` and `TestNoTableIsEmptiedWhileAHostCanGoBack` failed before. Others cut the power before each write of such a start, and damage each table beside the emptied ones.

@@ -19,6 +19,9 @@ import (
 
 const hollowing = ".hollowing"
 
+// hollowsTables reports whether that may be done. A release from before version 6 takes such a table for damage.
+func (s *Store) hollowsTables() bool { return s.opts.Version() >= 6 }
+
 var emptyTable = sync.OnceValue(func() []byte {
 	var file objstorage.MemObj
 	table := sstable.NewWriter(&file, sstable.WriterOptions{

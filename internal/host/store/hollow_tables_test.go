@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -33,8 +34,17 @@ func countCopied(t *testing.T, s *Store, id uint64) (count int) {
 	return count
 }
 
+func atVersion(at version.Number) func() version.Number { return func() version.Number { return at } }
+
 func TestAStoreWhoseReserveIsSpentOpensBesideHalfACopy(t *testing.T) {
+	openBesideHalfACopy(t, version.Newest)
+}
+
+func TestAStoreAtVersion5OpensBesideHalfACopyToo(t *testing.T) { openBesideHalfACopy(t, 5) }
+
+func openBesideHalfACopy(t *testing.T, at version.Number) {
 	files, opts := smallDisk(t)
+	opts.Version = atVersion(at)
 	s := mustOpen(t, files.dir, opts)
 	fill(t, s, 3, 0, 20)
 	fill(t, s, 2, 0, 4)
@@ -138,6 +148,19 @@ func TestATableThatIsCutOrGoneBesideEmptiedOnesIsDamage(t *testing.T) {
 				}
 				check(t, s.Close())
 			}
+		}
+	})
+}
+
+// Release 3b4e5495 would take such a table for damage, and start empty.
+func TestNoTableIsEmptiedWhileAHostCanGoBack(t *testing.T) {
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		opts = besideHalfACopy(t, opts)
+		opts.FS, opts.Version = spentFS{opts.FS}, atVersion(5)
+		MakeRoom(testDir, opts)
+		emptied, err := emptyTables(newWatchedFS(testDir, opts.withDefaults()), opts.FS.PathJoin(testCurrent, stateName))
+		if check(t, err); len(emptied) > 0 {
+			t.Errorf("it has emptied %v", emptied)
 		}
 	})
 }

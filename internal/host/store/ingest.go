@@ -20,7 +20,7 @@ import (
 // A copy of a state is long runs of ascending keys where there were none. Such a run is written once, as a table. Through
 // the journal, a flush and a compaction it would be written three times, with 15 syncs for each MiB. See journal/cards.md.
 
-// ingestRoom must be free for that.
+// ingestRoom must be free for that, and a start on a full disk must be allowed to empty those tables.
 const ingestRoom = 4 * headroom
 
 // ingesting has an ingestion wait for a flush that it needs. Pebble would otherwise name its tables in a journal, and removeLeftovers would not know of them.
@@ -49,7 +49,7 @@ func (s *Store) commitWrites(writes []*stateWrite) error {
 }
 
 func (s *Store) isRun(w *stateWrite) bool {
-	if w.size() < int(s.opts.memTableSize)/2 || s.fs.freeSpace() < ingestRoom {
+	if w.size() < int(s.opts.memTableSize)/2 || s.fs.freeSpace() < ingestRoom || !s.hollowsTables() {
 		return false
 	}
 	for i, change := range w.changes {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 )
@@ -30,6 +31,8 @@ type Options struct {
 	MustExist bool
 	// Scraps may be deleted to open the store on a full disk.
 	Scraps Scraps
+	// Version is the highest that any of the host's Bodies has reached. Nothing newer is written. The default is version.Newest.
+	Version func() version.Number
 	// Sectors, if set, lets a place that stays unreadable count as damage. Pass the same one when reopening.
 	Sectors *Sectors
 
@@ -55,6 +58,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.sectorWriter == nil {
 		o.sectorWriter = newSectorWriter
+	}
+	if o.Version == nil {
+		o.Version = func() version.Number { return version.Newest }
 	}
 	if o.mountOf == nil {
 		o.mountOf = hardware.MountOf

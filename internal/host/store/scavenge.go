@@ -260,7 +260,10 @@ func (s *Store) hollow(reads *notingFS, journals []string) error {
 			err = errors.Join(err, s.truncate(path, 0))
 		}
 	}
-	return errors.Join(err, s.hollowTables(deletions))
+	if s.hollowsTables() {
+		err = errors.Join(err, s.hollowTables(deletions))
+	}
+	return err
 }
 
 func (s *Store) readAllBut(deletions []*stateWrite) (err error) {
