@@ -253,8 +253,12 @@ func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 	phone = RepeatAfterABreak(t, hosts[1].Addr, "phone", "phone", "unlock")
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
-	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("knock"), QoS: 1, PacketID: 9, Duplicate: true})
-	lock.Expect("lock", "knock") // It follows a new one, so it is not from the lost connection.
+	// This connection has not carried it before, so it is from the lost one, though it follows a new message.
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("open"), QoS: 1, PacketID: 8, Duplicate: true})
+	for _, again := range []bool{false, true} {
+		phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("knock"), QoS: 1, PacketID: 9, Duplicate: again})
+		lock.Expect("lock", "knock")
+	}
 }
 
 // See journal/bugs/broker-outage-keeps-old-command.md.

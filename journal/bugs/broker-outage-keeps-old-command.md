@@ -191,7 +191,7 @@ That second was a threshold, and an independent tester (a model) broke it with a
 We first meant to record only repeats. But the same happens to a first sending: UNLOCK is carried out, its answer is lost, a ping arrives 30 s later, and the repeat unlocks the door again as if it were new.
 
 **Fix.** A lasting session stores a trail of its last 1,024 messages above QoS 0, each with its identifier, a digest and its date. A repeat that is in the trail keeps that date.
-Repeats that follow it keep that date too, on later connections as well, until the client sends something new or uses the last identifier for another message. The trail is dropped once a connection has got past its start without a repeat.
+Repeats that follow it keep that date too, on later connections as well, until a connection ends after something new, or the client uses the last identifier for another message. The trail is dropped once a connection has got past its start without a message above QoS 0.
 
 | Option | Why not |
 |---|---|
@@ -205,7 +205,23 @@ Repeats that follow it keep that date too, on later connections as well, until t
 If two commands in a row are interrupted, with no new message between them, the second counts from the first, since it may have been lost behind it. If it expires, that is reported.
 
 **Limits.** 1,024 is the broker's Receive Maximum. MQTT 3.1.1 cannot be told of it, so such a client must keep to it by itself. At version 5 the trail is only in the leader's memory.
-The second after a CONNACK remains: a client is taken to have begun its repeats by the time that it sends anything later than that.
 
 **Tests.** `TestARepeatWhoseAnswerIsLostOnAOneWayLinkKeepsItsAge`, `TestARepeatKeepsItsAgeThoughANewMessageHasFollowedIt`, `TestARepeatThatWasLostBehindAnotherKeepsItsAge` and `TestACommandWhoseFirstAnswerIsLostOnAOneWayLinkKeepsItsAge` failed before.
 Two older tests had sent their first repeat to another topic than the second, which no client does. They now send the same message twice.
+
+### A new message in front of the repeats
+
+**Cause.** The broker took a new message for the end of its client's repeats, and forgot their dates. MQTT orders repeats only among themselves, and a client may publish before its CONNACK.
+By its source, Paho for Python sends a new message as soon as it has a socket. An independent tester (a model) found this by reading, and showed it on the core with a command that was 30 s old.
+
+**Fix.** The date now lasts for the whole connection. A repeat that was first sent on the same connection is in the trail, since TCP keeps the order, so any other is from before it.
+The date also outlives a connection whose client sent nothing after its CONNACK was decided, as when it gives up waiting for a leader. A new message no longer drops the trail.
+
+**Cost.** A client that starts its identifiers again may lose the first sending of a message that equals an older one in identifier, topic and payload. That repeat counts from the older one, and is reported if it expires.
+
+**What no broker can tell.** A client may go on using a connection, and send its repeats only on the next one. That happens if it publishes without ever hearing the CONNACK.
+The broker then gets the same packets as from a client that had nothing to repeat, and lost a fresh message at that connection's end. To count both as old would date every lost message by the start of its session.
+We tried that for the messages in the trail, and `TestACommandIsNotTakenForAnEqualOneThatWasAnswered` failed, since it has the very same packets. So such a client is taken to have had nothing to repeat, which the promises state.
+The second after a CONNACK only narrows that: a connection that ends within it, and has carried no new message, proves nothing.
+
+**Tests.** `TestARepeatKeepsItsAgeBehindANewMessage` and `TestARepeatKeepsItsAgeThroughAConnectionThatWasGivenUpAfterANewMessage` failed before.

@@ -32,25 +32,20 @@ func (b *Broker) earlier(one, other view.Noted) view.Noted {
 }
 
 // noteLoss says from when a connection that has ended may have left a message unanswered. One that ended at its very
-// start may have left the repeats of the one before, which keep their date.
+// start may have left the repeats of the one before, which keep their date. So may one that ended among its repeats.
 func (b *Broker) noteLoss(s *session, from view.Noted) {
-	if b.until(from)-b.until(s.Since) >= brokerlink.LateAge {
-		b.settleEarlier(s)
+	worked, carriedNew := b.until(from)-b.until(s.Since), s.LostAt == view.Noted{}
+	switch {
+	case carriedNew && worked > 0 && !s.Repeated:
+		s.RepeatsFrom = view.Noted{}
+	case !carriedNew && worked >= brokerlink.LateAge:
+		if s.LostAt = (view.Noted{}); !s.Repeated { // Its client is taken to have had nothing to repeat.
+			s.RepeatsFrom = view.Noted{}
+			b.dropTrail(s)
+		}
+		b.touchTerms(s)
 	}
 	s.LostAt = b.earlier(s.LostAt, from)
-}
-
-// settleEarlier follows a sign that the latest connection got past its start. Repeats come first,
-// so if it has carried none, its client has heard every answer of the connections before it.
-func (b *Broker) settleEarlier(s *session) {
-	if s.LostAt == (view.Noted{}) {
-		return
-	}
-	if s.LostAt = (view.Noted{}); !s.Repeated {
-		s.RepeatsFrom = view.Noted{}
-		b.dropTrail(s)
-	}
-	b.touchTerms(s)
 }
 
 // lossOf is that moment for a connection whose listener the broker still has.
@@ -102,16 +97,19 @@ func (b *Broker) recallLoss(s *session) {
 // storeLosses follows the rise to RepeatsSince.
 func (b *Broker) storeLosses() {
 	for _, l := range b.listeners {
-		for _, s := range l.inOrder(func(s *session) bool { return s.LostAt != view.Noted{} || !s.trail.isEmpty() }) {
+		for _, s := range l.inOrder(func(s *session) bool { return s.LostAt != view.Noted{} || s.RepeatsFrom != view.Noted{} || !s.trail.isEmpty() }) {
 			b.touchTerms(s)
 		}
 	}
 }
 
-// takeNew follows a message above QoS 0 that is no repeat, and so ends them.
+// takeNew follows a message above QoS 0 that is no repeat. Repeats may still follow it on this connection.
 func (b *Broker) takeNew(s *session, r receipt) {
-	b.settleEarlier(s)
-	if s.RepeatsFrom = (view.Noted{}); s.Expiry > 0 { // It was set only together with LostAt, so the terms are stored.
+	if s.LostAt != (view.Noted{}) || s.Repeated {
+		s.RepeatsFrom, s.LostAt, s.Repeated = b.earlier(s.RepeatsFrom, s.LostAt), view.Noted{}, false
+		b.touchTerms(s)
+	}
+	if s.Expiry > 0 {
 		s.spokeAt = b.at(b.facts.Now - b.heardAfter)
 		b.extendTrail(s, carried{r, s.spokeAt})
 	}
@@ -125,8 +123,9 @@ func (b *Broker) takeRepeat(s *session, r receipt) (from view.Noted) {
 		from = last.from
 	case used && later == 0: // Its client has heard the answer to the last one, and only then sent this.
 		s.RepeatsFrom = view.Noted{}
+		b.touchTerms(s)
 	}
-	if s.LostAt != (view.Noted{}) {
+	if s.LostAt != (view.Noted{}) || from == (view.Noted{}) && s.RepeatsFrom != (view.Noted{}) {
 		from = b.earlier(from, b.earlier(s.RepeatsFrom, s.LostAt))
 		s.RepeatsFrom, s.Repeated = from, true
 		b.touchTerms(s)

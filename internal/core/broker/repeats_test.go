@@ -280,3 +280,51 @@ func TestARepeatAtVersion5MayBeFromBeforeItsLastConnection(t *testing.T) {
 	r.expectRepeat()
 	r.expectReports(expiredRepeat)
 }
+
+// publishBeforeRepeats has the phone send something new while it waits for its CONNACK, 30 s after a command.
+func publishBeforeRepeats(t *testing.T, commandArrived bool) (*rig, *conn) {
+	r := newRig(t)
+	phone := r.client(lasting("phone"))
+	if commandArrived {
+		phone.command(1, "unlock")
+		r.settle()
+		r.wait(10 * time.Second)
+	}
+	phone.quit(0)
+	r.settle()
+	if r.wait(20 * time.Second); !commandArrived {
+		r.wait(10 * time.Second)
+	}
+	phone = r.client(lasting("phone"))
+	phone.command(2, "ring")
+	r.settle()
+	r.elect()
+	return r, phone
+}
+
+func TestARepeatKeepsItsAgeBehindANewMessage(t *testing.T) {
+	for _, arrived := range []bool{false, true} {
+		r, phone := publishBeforeRepeats(t, arrived)
+		lock := r.client(hello{Client: "lock"}, filter{Text: "door"})
+		phone.repeatOnce()
+		phone.repeat(2, "ring") // Before MQTT 5, a client may also repeat on the same connection.
+		lock.expect("door=unlock q0 for 70s", "door=ring q0 for 100s")
+	}
+}
+
+func TestARepeatKeepsItsAgeThroughAConnectionThatWasGivenUpAfterANewMessage(t *testing.T) {
+	for _, arrived := range []bool{false, true} {
+		r, phone := publishBeforeRepeats(t, arrived)
+		phone.quit(0)
+		r.settle()
+		r.expectRepeat("door=unlock q0 for 70s")
+	}
+}
+
+func TestAShortConnectionWithANewMessageDatesTheNextRepeat(t *testing.T) {
+	r, phone := publishBeforeRepeats(t, false)
+	r.wait(100 * time.Millisecond)
+	phone.quit(0)
+	r.settle()
+	r.expectRepeat("door=unlock q0 for 100s")
+}

@@ -48,9 +48,9 @@ type terms struct {
 	HeardAt view.Noted `json:"heard_at,omitzero"`
 	// LostAt is from when that connection may have left a message unanswered, for as long as the client may yet repeat one.
 	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
-	// RepeatsFrom is the date of repeats that have begun to come, until something new shows that all of them have.
+	// RepeatsFrom is the date of the repeats that may yet come on the latest connection, or that it has left unfinished.
 	RepeatsFrom view.Noted `json:"repeats_from,omitzero" since:"6"`
-	// Repeated is set if the latest connection has carried one.
+	// Repeated is set if the last message above QoS 0 on that connection was one.
 	Repeated bool `json:"repeated,omitempty" since:"6"`
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`
