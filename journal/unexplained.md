@@ -24,6 +24,4 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 - Of 900 seeds of `TestAHolderWithAVerySlowDiskLetsAnotherLead`, 349, 502 and 759 need a second election. Seed 221 of `TestAnOverfullBodyDrainsThroughDelays` [takes over a minute](bugs/timer-ahead-at-a-gate.md#in-a-body-that-stays-full).
 - `TestARunningHostThatJoinsAgainServesMQTT` failed once in about 70 runs.
 
-Two faults are suspected from reading, and have not been shown. Values that wait through over 255 jumps of the time may change places. So may the values of one timed component in the turn that an outage interrupts, since `firstBranch` in the runner compares more than their turn.
-
 [The known issues](../docs/known-issues.md#unexplained-events) sum up those that may have broken a promise.

@@ -8,7 +8,7 @@ import (
 // Full is set if the long tests are to run too.
 var Full = os.Getenv("BODYLINE_FULL") == "1"
 
-// Long skips a test unless BODYLINE_FULL=1. It marks those that take over three seconds, assert a time limit
+// Long skips a test unless BODYLINE_FULL=1. It marks those that take over about a second, assert a time limit
 // or show a known bug.
 func Long(t testing.TB) {
 	t.Helper()
