@@ -224,4 +224,5 @@ The broker then gets the same packets as from a client that had nothing to repea
 We tried that for the messages in the trail, and `TestACommandIsNotTakenForAnEqualOneThatWasAnswered` failed, since it has the very same packets. So such a client is taken to have had nothing to repeat, which the promises state.
 The second after a CONNACK only narrows that: a connection that ends within it, and has carried no new message, proves nothing.
 
-**Tests.** `TestARepeatKeepsItsAgeBehindANewMessage` and `TestARepeatKeepsItsAgeThroughAConnectionThatWasGivenUpAfterANewMessage` failed before.
+**Tests.** `TestARepeatKeepsItsAgeBehindANewMessage` and `TestARepeatKeepsItsAgeThroughAConnectionThatWasGivenUpAfterANewMessage` failed before. Our first fix lost the date if such repeats broke off, which `TestRepeatsThatBreakOffBehindANewMessageKeepTheirAge` shows.
+A test on real hosts had required the wrong answer: it marked a first sending as a repeat, which MQTT forbids. It now requires that message to expire, and a true repeat on the same connection to be fresh.

@@ -97,7 +97,9 @@ func (b *Broker) recallLoss(s *session) {
 // storeLosses follows the rise to RepeatsSince.
 func (b *Broker) storeLosses() {
 	for _, l := range b.listeners {
-		for _, s := range l.inOrder(func(s *session) bool { return s.LostAt != view.Noted{} || s.RepeatsFrom != view.Noted{} || !s.trail.isEmpty() }) {
+		for _, s := range l.inOrder(func(s *session) bool {
+			return s.LostAt != view.Noted{} || s.RepeatsFrom != view.Noted{} || !s.trail.isEmpty()
+		}) {
 			b.touchTerms(s)
 		}
 	}
@@ -115,7 +117,7 @@ func (b *Broker) takeNew(s *session, r receipt) {
 	}
 }
 
-// takeRepeat returns its date, which is not set if it was first sent on this connection and has not come before.
+// takeRepeat returns its date, which is not set if neither the trail nor an earlier connection accounts for it.
 func (b *Broker) takeRepeat(s *session, r receipt) (from view.Noted) {
 	last, later, used := b.searchTrail(s, r.packet)
 	switch {
@@ -125,7 +127,8 @@ func (b *Broker) takeRepeat(s *session, r receipt) (from view.Noted) {
 		s.RepeatsFrom = view.Noted{}
 		b.touchTerms(s)
 	}
-	if s.LostAt != (view.Noted{}) || from == (view.Noted{}) && s.RepeatsFrom != (view.Noted{}) {
+	sentHere := from != view.Noted{} && b.until(from) >= b.until(s.Since)
+	if s.LostAt != (view.Noted{}) || !sentHere && s.RepeatsFrom != (view.Noted{}) {
 		from = b.earlier(from, b.earlier(s.RepeatsFrom, s.LostAt))
 		s.RepeatsFrom, s.Repeated = from, true
 		b.touchTerms(s)

@@ -328,3 +328,13 @@ func TestAShortConnectionWithANewMessageDatesTheNextRepeat(t *testing.T) {
 	r.settle()
 	r.expectRepeat("door=unlock q0 for 100s")
 }
+
+func TestRepeatsThatBreakOffBehindANewMessageKeepTheirAge(t *testing.T) {
+	r, phone := publishBeforeRepeats(t, true)
+	phone.repeatOnce()
+	r.settle()
+	r.wait(2 * time.Second)
+	phone.quit(0)
+	r.settle()
+	r.expectCommand(3, "open", "door=open q0 for 68s")
+}
