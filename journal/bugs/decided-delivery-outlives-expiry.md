@@ -25,15 +25,27 @@ A message that is sent again still outlasts MQTT 5's own expiry, as that standar
 | The leader alone judges, as it sends the batch | That misses a host that is paused, and a batch that is sent ahead of its commit. |
 | Store the steady time in the order | It starts afresh when a majority restarts, which is the longest of these waits. |
 
-**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`. A wait after the host has taken the batch, as for a client that does not read, is not counted.
+**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`.
 
 **Tests.** With the host's judgement taken out, `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` and `TestACommandThatExpiresOnItsWayToItsHostIsReported` fail. The tester's script passed in all three ways, and so did one record check of 80 s with 33 faults.
 The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in about 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
 
 ## Behind the subscriber's link
 
-This is open. The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
+The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
 
-**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker does not.
+**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker did not.
 
-**Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` is marked to fail.
+**Fix.** The host notes at which byte of the connection each such write ends, and asks the kernel how many bytes the client's end has acknowledged. If a command is not among them when it expires, the host resets the connection, which discards them.
+Until then the socket is set to reset at any close, so a killed host leaves nothing behind either. The broker then drops and reports the command as it does after any lost connection, and the client's will is sent sooner than its keep-alive would have had it.
+
+| Option | Why not, on paper |
+|---|---|
+| Wait for the client's PUBACK | QoS 0 has none, and a client that acknowledges slowly would lose its connection though it has the command. |
+| Count the kernel's retransmissions, as an effect does | That misses a command that waits unsent behind a closed window. |
+| `TCP_USER_TIMEOUT` | It holds for all the connection's bytes, starts again at any progress, and is only in Linux. |
+
+**Limits.** A command that reaches the host in its last second has a whole second, since even a working link takes a moment to acknowledge. What the client's own kernel has taken cannot be recalled.
+A host that is itself paused resets nothing until it runs again. A subscriber that reads so slowly that commands expire in its host's buffers now loses its connection, where it used to get them late.
+
+**Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` failed before. It now also expects the report at QoS 0 and 1, and that a subscriber with a working link keeps its connection.
