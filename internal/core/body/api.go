@@ -159,7 +159,7 @@ func (m *Member) SetCondition(condition Condition) {
 // Mending reports whether the Body is waiting on this member for a leader, a plan or a holder, or for its first
 // values after a loss. Its host should then serve it ahead of Bodies that only have work to do.
 func (m *Member) Mending() bool {
-	if behind := m.CatchingUp(); m.local.Now < m.mendingUntil && !behind || behind && (m.awaited() || m.succeeds() || m.View().Plan.Employs(m.Self())) {
+	if behind := m.CatchingUp(); m.local.Now < m.mendingUntil && !behind || behind && (m.awaited() || m.View().Plan.Employs(m.Self())) {
 		return true
 	}
 	if l := m.leader; l != nil {
@@ -172,17 +172,6 @@ func (m *Member) Mending() bool {
 func (m *Member) awaited() bool {
 	own, holders := m.local.Replica.ReplicaID(), m.View().Holders
 	return holders.Votes(own) && !holders.Majority(func(replicaID uint64) bool { return replicaID != own && m.peers.Ready(replicaID) })
-}
-
-// succeeds reports whether this member's replica could take the place of an absent holder, without which the Body survives no further loss.
-func (m *Member) succeeds() bool {
-	holders, ready := m.View().Holders, 0
-	for _, replicaID := range holders.Voters {
-		if m.peers.Ready(replicaID) {
-			ready++
-		}
-	}
-	return !holders.Votes(m.local.Replica.ReplicaID()) && ready < len(holders.Voters) && ready <= len(holders.Voters)/2+1
 }
 
 // CatchingUp reports whether the member is still fetching what the leader had when they met.
