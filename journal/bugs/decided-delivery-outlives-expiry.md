@@ -49,3 +49,4 @@ Until then the socket is set to reset at any close, so a killed host leaves noth
 A host that is itself paused resets nothing until it runs again. A subscriber that reads so slowly that commands expire in its host's buffers now loses its connection, where it used to get them late.
 
 **Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` failed before. It now also expects the report at QoS 0 and 1, and that a subscriber with a working link keeps its connection.
+An independent tester (a model) found that an overdue command in front of a large message stayed in the writer's buffer, and raced the reset. Its loss at QoS 0 was also unreported if the kernel's queue was empty. `TestAnOverdueCommandIsNeverWritten` failed for both.

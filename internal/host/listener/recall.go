@@ -59,6 +59,7 @@ func (c *conn) watchCommands(due time.Duration) (inTime bool) {
 	defer r.mu.Unlock()
 	switch r.commands = append(r.commands, written{due, math.MaxInt64}); {
 	case due <= now:
+		r.stalled = r.stalled || c.sinceFleeting.Load() == 1 // This write has a delivery at QoS 0, which the kernel will never count.
 		c.resetLocked()
 	case len(r.commands) == 1:
 		c.lingerLocked()

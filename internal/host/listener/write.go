@@ -57,6 +57,7 @@ func (w *writer) flush(payload []byte) error {
 	} else if w.sinceFleeting.Load() > 0 {
 		w.sinceFleeting.Add(int64(w.out.Len() + len(payload)))
 	}
+	defer w.out.Reset() // What is overdue must not go with the next write either.
 	due := w.due
 	if w.fleeting, w.due = false, 0; due > 0 {
 		return w.writeBy(due, func() error { return w.write(payload) })
@@ -70,7 +71,6 @@ func (w *writer) write(payload []byte) (err error) {
 			_, err = w.conn.out.Write(part)
 		}
 	}
-	w.out.Reset()
 	return err
 }
 
