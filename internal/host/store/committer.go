@@ -21,7 +21,7 @@ const (
 )
 
 // committer commits each share's queued work in order, as much at once as gathered during the commit
-// before. Unless it is on a loop, it has a goroutine while there is work.
+// before. Unless it is on a loop or keeps a goroutine, it has one while there is work.
 type committer[T any] struct {
 	commit func([]T) error
 	// shareOf may be nil, and all work then keeps its order.
@@ -32,7 +32,8 @@ type committer[T any] struct {
 	awaited int // queued jobs with a done
 	running bool
 	task    *loop.Task
-	timer   *time.Timer // set while only unawaited jobs are queued
+	wake    chan struct{} // of the goroutine that it keeps
+	timer   *time.Timer   // set while only unawaited jobs are queued
 
 	// Scratch space of the running goroutine.
 	group []job[T]
@@ -93,12 +94,34 @@ func (c *committer[T]) scheduleLocked() {
 		}
 		if c.running = true; c.task != nil {
 			c.task.Wake()
+		} else if c.wake != nil {
+			c.wake <- struct{}{} // Only the run that this starts ends running, so there is room.
 		} else {
 			go c.run()
 		}
 	case len(c.queue) > 0 && c.timer == nil:
 		c.timer = time.AfterFunc(patience, c.flush)
 	}
+}
+
+// keepGoroutine has one goroutine do all commits, since a new one for each would have to grow its stack again.
+// After leave, it finishes the work in hand and ends.
+func (c *committer[T]) keepGoroutine() (leave func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wake := make(chan struct{}, 1)
+	c.wake = wake
+	go func() {
+		for range wake {
+			c.run()
+		}
+	}()
+	return sync.OnceFunc(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.wake = nil
+		close(wake)
+	})
 }
 
 // moveTo has all commits run in a task of l. It must come before any work.

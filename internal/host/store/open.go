@@ -132,11 +132,15 @@ func (s *Store) inspect() error {
 }
 
 func (s *Store) openEngines() error {
-	err := s.openFiles(func(*pebble.Options) {})
-	if err == nil && s.log.goDirect(s.opts) {
-		s.log.direct.task, s.leaveLoop = s.appends.moveTo(s.opts.Loop)
+	if err := s.openFiles(func(*pebble.Options) {}); err != nil {
+		return err
 	}
-	return err
+	if s.log.goDirect(s.opts) {
+		s.log.direct.task, s.leaveAppends = s.appends.moveTo(s.opts.Loop)
+	} else {
+		s.leaveAppends = s.appends.keepGoroutine()
+	}
+	return nil
 }
 
 // openFiles opens the log and the state, and checks that they belong together.

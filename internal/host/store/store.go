@@ -43,10 +43,10 @@ type Store struct {
 
 	log     *segmentLog
 	appends committer[logOp]
-	// leaveLoop is set if appends runs on one.
-	leaveLoop func()
-	state     *database
-	writes    committer[*stateWrite]
+	// leaveAppends ends the task or goroutine in which appends runs.
+	leaveAppends func()
+	state        *database
+	writes       committer[*stateWrite]
 
 	// Completed commits of the log and of the state, over the life of the folder.
 	logSyncs, stateSyncs atomic.Uint64
@@ -191,8 +191,8 @@ func (s *Store) stop() error {
 }
 
 func (s *Store) closeEngines() (err error) {
-	if s.leaveLoop != nil {
-		s.leaveLoop()
+	if s.leaveAppends != nil {
+		s.leaveAppends()
 	}
 	if s.log != nil {
 		err = s.log.close()
