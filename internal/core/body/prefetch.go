@@ -6,7 +6,7 @@ import "github.com/hearthnet/bodyline/internal/core/prefetch"
 // parts, and on a host with many busy Bodies finds none of them in the processor's cache.
 func (m *Member) Prefetch() {
 	h := &m.habit
-	if !h.Begin() {
+	if !m.local.Condition.Shared || !h.Begin() {
 		return
 	}
 	prefetch.Note(h, m)
@@ -29,7 +29,6 @@ func (m *Member) Prefetch() {
 	prefetch.Note(h, m.gateway)
 	prefetch.Note(h, m.worker)
 	prefetch.Note(h, m.custody)
-	prefetch.Note(h, m.depot)
 	prefetch.Note(h, m.address.keeper)
 	prefetch.Note(h, m.streamClient.leaderStream)
 	prefetch.Note(h, m.local.Unpack)
