@@ -97,6 +97,9 @@ func (g *Graph) IsCompared(c int) bool { return g.compared != nil && g.compared[
 // SortsSources reports whether any component takes all its sources' values in the order of their saving.
 func (g *Graph) SortsSources() bool { return g.sorts }
 
+// HasBypasses is false only if no component's Bypass is Strict or Open.
+func (g *Graph) HasBypasses() bool { return g.bypasses != nil }
+
 // Bypass returns that of a component, or nothing if no join of the program is bypassed.
 func (g *Graph) Bypass(c int) shape.Bypass {
 	if g.bypasses == nil {

@@ -66,7 +66,9 @@ func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 	}
 	planned := program != nil && program.Hash == v.Plan.Program
 	if planned {
-		report.Program, report.Undecided = program.Name, language.UndecidedJoins(program.Program)
+		if report.Program = program.Name; program.HasBypasses() { // Finding them takes several walks through the program.
+			report.Undecided = language.UndecidedJoins(program.Program)
+		}
 		places, reasons := Places(s, program)
 		for c, reason := range reasons {
 			report.Refused[program.Components[c].Name] = reason
