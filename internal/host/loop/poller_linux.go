@@ -31,7 +31,7 @@ type epoll struct {
 	fetch  func(uintptr) bool
 
 	mu       sync.Mutex
-	watchers []Watcher // by descriptor, and nil once closed
+	watchers map[int32]Watcher // nil once closed
 }
 
 func newPoller(l *Loop) poller {
@@ -45,7 +45,7 @@ func newPoller(l *Loop) poller {
 	}
 	newTimer := func(flags int) int { return keep(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, flags|unix.TFD_CLOEXEC)) }
 	p := &epoll{
-		loop: l, armed: never, watchers: []Watcher{},
+		loop: l, armed: never, watchers: map[int32]Watcher{},
 		set: keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), gate: keep(unix.EpollCreate1(unix.EPOLL_CLOEXEC)),
 		timer: newTimer(unix.TFD_NONBLOCK), guarder: newTimer(0), interrupts: keep(unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)),
 	}
@@ -168,8 +168,8 @@ func (p *epoll) tell() {
 	for _, e := range p.events[:p.ready] {
 		if e.Fd == int32(p.timer) {
 			p.armed = 0
-		} else if int(e.Fd) < len(p.watchers) && p.watchers[e.Fd] != nil {
-			p.watchers[e.Fd].Ready(Readiness{Read: e.Events&^unix.EPOLLOUT != 0, Write: e.Events&^unix.EPOLLIN != 0, Odd: e.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0})
+		} else if w := p.watchers[e.Fd]; w != nil {
+			w.Ready(Readiness{Read: e.Events&^unix.EPOLLOUT != 0, Write: e.Events&^unix.EPOLLIN != 0, Odd: e.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0})
 		}
 	}
 }
@@ -182,8 +182,7 @@ func (p *epoll) watch(fd int, w Watcher) error {
 	}
 	err := control(p.set, unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLPRI|unix.EPOLLET)
 	if err == nil {
-		p.watchers = append(p.watchers, make([]Watcher, max(fd+1-len(p.watchers), 0))...)
-		p.watchers[fd] = w
+		p.watchers[int32(fd)] = w
 	}
 	return err
 }
@@ -191,9 +190,9 @@ func (p *epoll) watch(fd int, w Watcher) error {
 func (p *epoll) forget(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if fd < len(p.watchers) {
+	if p.watchers != nil {
 		_ = control(p.set, unix.EPOLL_CTL_DEL, fd, 0)
-		p.watchers[fd] = nil
+		delete(p.watchers, int32(fd))
 	}
 }
 
@@ -204,9 +203,7 @@ func (p *epoll) close() {
 	p.guard(1)
 	p.mu.Unlock()
 	for _, w := range orphans {
-		if w != nil {
-			_ = w.Close()
-		}
+		_ = w.Close()
 	}
 	p.alarm.Close()
 	_ = errors.Join(p.gateFile.Close(), unix.Close(p.set), unix.Close(p.timer), unix.Close(p.interrupts))
