@@ -61,3 +61,25 @@ func TestEachShareKeepsItsOrderAndNothingPassesABarrier(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkIsCommittedInOrderWhileAKeptGoroutineLeaves(t *testing.T) {
+	const jobs = 200
+	var committed, want []int
+	c := &committer[int]{commit: func(work []int) error {
+		committed = append(committed, work...)
+		return nil
+	}}
+	leave := c.keepGoroutine()
+	for n := range jobs {
+		want = append(want, n)
+		if c.submit(n, 1, func(error) {}); n == jobs/2 {
+			leave()
+		} else if n%10 == 5 {
+			c.flush()
+		}
+	}
+	leave()
+	if c.flush(); !slices.Equal(committed, want) {
+		t.Errorf("committed %v", committed)
+	}
+}
