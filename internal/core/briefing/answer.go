@@ -50,7 +50,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
 	answer = wire.AppendInt(answer, log.LastEntered())
 	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Lasting: s.Lasting}
-	upstream := survey{s, stops, stops.Find(log), stops.Owed(), map[int]record.Origin{}}
+	upstream := survey{s, stops, stops.Find(log), stops.Owed(), map[int]record.Origin{}, make([]byte, len(log.Graph.Nodes))}
 	for in.More() {
 		c := in.Small()
 		if c >= len(log.Graph.Nodes) {
@@ -82,6 +82,8 @@ type survey struct {
 	downstream []bool
 	// waiting remembers the origin of the first value on an edge, since each look may take the disk.
 	waiting map[int]record.Origin
+	// visited is room for elsewhere, with a bit for either place at each component.
+	visited []byte
 }
 
 // elsewhere returns the earliest origin that is on its way to a component where its host cannot see it, the time up to which
@@ -95,7 +97,7 @@ func (s survey) elsewhere(c int) (earliest record.Origin, timers, seen int64) {
 	}
 	log, earliest, timers := s.Speculative, record.Through(s.Now), s.Now
 	mayPark := len(s.waits.Values) > 0 || s.downstream != nil && s.downstream[c]
-	visited := make([]byte, len(log.Graph.Nodes)) // with a bit for either place
+	clear(s.visited)
 	for queue := append(make([]place, 0, 64), place{c: c}); len(queue) > 0; queue = queue[1:] {
 		at, node, stopped := queue[0], log.Graph.Nodes[queue[0].c], s.stops.Has(queue[0].c)
 		if origin, known := stall.BeforeTimers(log, at.c); known && at.beyond && !stopped && !s.waits.Timers[at.c].Begun {
@@ -124,8 +126,8 @@ func (s survey) elsewhere(c int) (earliest record.Origin, timers, seen int64) {
 			if next.beyond {
 				bit = 2
 			}
-			if from != at.c && visited[from]&bit == 0 {
-				visited[from], queue = visited[from]|bit, append(queue, next)
+			if from != at.c && s.visited[from]&bit == 0 {
+				s.visited[from], queue = s.visited[from]|bit, append(queue, next)
 			}
 		}
 	}
