@@ -30,7 +30,10 @@ type draft struct {
 }
 
 // Payloads lets the sources that get the same message share one parse of it.
-func (c *call) Payloads() *payload.Trees { return &c.runner.payloads }
+func (c *call) Payloads() *payload.Trees {
+	c.runner.payloads.Arena = &c.runner.arena
+	return &c.runner.payloads
+}
 
 // A Runner has a draft only during a round. All share the same few, which so stay in the processor's cache.
 var spareDrafts = sync.Pool{New: func() any { return new(draft) }}
@@ -45,6 +48,7 @@ func (d *draft) giveBack() {
 	}
 	d.step.Reset()
 	d.payloads.Reset()
+	d.payloads.Arena = nil
 	clear(d.touched)
 	d.buffer, d.touched, d.wave = d.buffer[:0], d.touched[:0], wave{rows: d.wave.rows, runs: d.wave.runs}
 	spareDrafts.Put(d)

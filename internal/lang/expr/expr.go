@@ -83,17 +83,18 @@ func (e *Expr) Eval(now time.Time, args ...value.Value) (value.Value, error) {
 // Moment is what an expression sees besides its arguments.
 type Moment struct {
 	Now time.Time
-	// Variables is that of vm.Machine.
+	// Variables and Arena are those of vm.Machine.
 	Variables value.Value
+	Arena     *value.Arena
 }
 
 // Eval is Expr.Eval for an expression that may read the program's variables.
 func (m Moment) Eval(e *Expr, args ...value.Value) (value.Value, error) {
 	evaluator := evaluators.Get().(*Evaluator)
-	evaluator.Now, evaluator.Variables, evaluator.Spent = m.Now.UnixNano(), m.Variables, 0
+	evaluator.Now, evaluator.Variables, evaluator.Arena, evaluator.Spent = m.Now.UnixNano(), m.Variables, m.Arena, 0
 	result, err := evaluator.Eval(e, args...)
 	evaluator.Forget()
-	evaluator.Variables = value.Value{}
+	evaluator.Variables, evaluator.Arena = value.Value{}, nil
 	evaluators.Put(evaluator)
 	return result, err
 }

@@ -133,7 +133,7 @@ func (c Call) readObject(t *value.Type, query url.Values, now time.Time) (value.
 		}
 		object = object.with(name, part)
 	}
-	return readNode(t, object, now, nil)
+	return (&reading{now: now}).read(t, object, nil)
 }
 
 // readContent reads a type without fields. Text is taken whole, even if it is a form.
@@ -162,7 +162,7 @@ func readOnlyField(t *value.Type, fields url.Values, now time.Time) (value.Value
 	if err != nil {
 		return value.Value{}, err
 	}
-	return readNode(t, n, now, nil)
+	return (&reading{now: now}).read(t, n, nil)
 }
 
 // fieldNode turns what a form gives under one name into the tree that JSON would have, for a field of type t.

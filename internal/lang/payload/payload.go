@@ -35,19 +35,19 @@ func Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Valu
 
 // Read is the package's, and parses data only if it has no tree for that yet. data must not change until Reset.
 func (ts *Trees) Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Value, error) {
-	whole := len(path) == 0
+	whole, r := len(path) == 0, reading{now: now, arena: ts.Memory()}
 	if whole && t.Required().Kind() == value.KindBytes {
 		return value.Bytes(data), nil
 	}
 	data = trim(data)
 	if whole && t.Required().Kind() == value.KindString && !bytes.HasPrefix(data, []byte(`"`)) {
-		return readNode(t, textNode(wire.View(data)), now, nil)
+		return r.read(t, textNode(wire.View(data)), nil)
 	}
 	n, err := ts.of(data)
 	if err != nil {
 		return value.Value{}, err
 	}
-	return readNode(t, n, now, path)
+	return r.read(t, n, path)
 }
 
 // trim drops what surrounds a text. Firmware that sends a whole buffer pads it with NULs.
@@ -56,8 +56,7 @@ func trim(data []byte) []byte {
 	return bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff")))
 }
 
-func readNode(t *value.Type, n node, now time.Time, path []string) (value.Value, error) {
-	r := &reading{now: now}
+func (r *reading) read(t *value.Type, n node, path []string) (value.Value, error) {
 	v, err := r.descend(t, n, path)
 	if r.found && errors.Is(err, ErrMissing) {
 		err = errors.New(err.Error() + ", though others beside it are there; make its type optional")
@@ -75,7 +74,8 @@ const longestNothing = 16
 
 // reading turns one tree into a value.
 type reading struct {
-	now time.Time
+	now   time.Time
+	arena *value.Arena
 	// found is whether a part that is not optional has been read.
 	found bool
 	// items counts the value's, which can be far more than the text's, since fields may be left out.
@@ -219,7 +219,7 @@ func (r *reading) convertMap(elem *value.Type, object map[string]node) (_ value.
 	return value.SortedMap(parts), missing
 }
 
-func (r *reading) convertRecord(t *value.Type, object node) (_ value.Value, missing error) {
+func (r *reading) convertRecord(t *value.Type, object node) (_ value.Value, failure error) {
 	fields := t.Fields()
 	err := r.count(len(fields))
 	if err != nil {
@@ -234,13 +234,15 @@ func (r *reading) convertRecord(t *value.Type, object node) (_ value.Value, miss
 			given[at] = part
 		}
 	}
-	parts := make([]value.Value, len(fields))
-	for i, field := range fields {
-		if parts[i], err = r.convertPart(field.Type, given[i]); isFinal(err) {
-			return parts[i], value.AtField(field.Name, err)
-		} else if err != nil && missing == nil {
-			missing = value.AtField(field.Name, err)
+	record := r.arena.Record(len(fields), func(parts []value.Value) {
+		for i, field := range fields {
+			if parts[i], err = r.convertPart(field.Type, given[i]); isFinal(err) {
+				failure = value.AtField(field.Name, err)
+				return
+			} else if err != nil && failure == nil {
+				failure = value.AtField(field.Name, err)
+			}
 		}
-	}
-	return value.Record(parts...), missing
+	})
+	return record, failure
 }

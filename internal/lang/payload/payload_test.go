@@ -134,7 +134,7 @@ func FuzzRead(f *testing.F) {
 	for _, c := range cases {
 		f.Add([]byte(c.data), c.typ, c.path)
 	}
-	var trees Trees
+	trees := Trees{Arena: new(value.Arena)}
 	f.Fuzz(func(t *testing.T, data []byte, typeText, path string) {
 		typ, err := value.ParseType(typeText)
 		if err != nil {
@@ -142,7 +142,9 @@ func FuzzRead(f *testing.F) {
 		}
 		v, err := Read(typ, data, now, steps(path)...)
 		for range 2 {
-			if shared, why := trees.Read(typ, slices.Clone(data), now, steps(path)...); !shared.Equal(v) || fmt.Sprint(why) != fmt.Sprint(err) {
+			shared, why := trees.Read(typ, slices.Clone(data), now, steps(path)...)
+			shared = shared.Keep()
+			if trees.Arena.Reset(); !shared.Equal(v) || fmt.Sprint(why) != fmt.Sprint(err) {
 				t.Fatalf("%q reads otherwise from a tree that is kept: %v, and not %v", data, why, err)
 			}
 		}

@@ -1,6 +1,9 @@
 package payload
 
-import "github.com/hearthnet/bodyline/internal/core/wire"
+import (
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
 
 const (
 	// Only payloads of up to sharedBytes are kept, since a tree can take twenty times the memory of its text.
@@ -12,8 +15,18 @@ const (
 // Trees keeps what some payloads were parsed into, for the other inputs that read them. A nil one keeps nothing.
 // See journal/house-shapes.md.
 type Trees struct {
+	// Arena is where the records that are read are made.
+	Arena  *value.Arena
 	byText map[string]node
 	tokens node
+}
+
+// Memory returns the Arena, which is the heap for nil Trees.
+func (ts *Trees) Memory() *value.Arena {
+	if ts == nil {
+		return nil
+	}
+	return ts.Arena
 }
 
 func (ts *Trees) of(data []byte) (node, error) {

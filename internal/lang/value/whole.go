@@ -8,7 +8,7 @@ import (
 // ParseWhole reads a whole number in any decimal spelling, such as 21, 21.0 or 2.1e1. It never
 // rounds. Its errors are those of strconv.ParseInt.
 func ParseWhole(text string) (int64, error) {
-	if !strings.ContainsAny(text, ".eE") {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r == '.' || r == 'e' || r == 'E' }) {
 		return strconv.ParseInt(text, 10, 64)
 	}
 	mantissa, exponent, scaled := strings.Cut(strings.ToLower(text), "e")
@@ -32,8 +32,12 @@ func ParseWhole(text string) (int64, error) {
 // ParseDecimal reads a finite number. It refuses what only Go would take for one, such as "0x1p4", "1_0" and "Inf".
 func ParseDecimal(text string) (float64, bool) {
 	f, err := strconv.ParseFloat(text, 64)
-	if err != nil || strings.Trim(text, "0123456789+-.eE") != "" {
+	if err != nil || strings.ContainsFunc(text, isNotDecimal) {
 		return 0, false
 	}
 	return f, true
+}
+
+func isNotDecimal(r rune) bool {
+	return (r < '0' || r > '9') && r != '+' && r != '-' && r != '.' && r != 'e' && r != 'E'
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/wrapped"
@@ -127,14 +128,16 @@ func (r *Reader) ReadData(ctx component.Context, data []byte, vars ...component.
 	if host, shares := ctx.(interface{ Payloads() *payload.Trees }); shares {
 		trees = host.Payloads()
 	}
-	v, err := trees.Read(r.Typ, data, ctx.Now().In(r.zone), r.Path...)
+	now := ctx.Now()
+	v, err := trees.Read(r.Typ, data, now.In(r.zone), r.Path...)
 	switch {
 	case r.skipMissing && errors.Is(err, payload.ErrMissing):
 		return nil
 	case err != nil:
 		return fmt.Errorf("cannot read the payload: %w", err)
 	case r.emit != nil:
-		if v, err = r.emit.Eval(ctx.Now(), append([]component.Value{v}, vars...)...); err != nil {
+		args := append(append(make([]component.Value, 0, 2), v), vars...)
+		if v, err = (expr.Moment{Now: now, Arena: trees.Memory()}).Eval(r.emit, args...); err != nil {
 			return err
 		}
 	}
