@@ -176,6 +176,10 @@ func gcPercent(live, scanned uint64, rate float64, seats int, limit int64) int {
 	if limit < boardMemory && scanned < smallScan && live < boardHeap && live+live/100*leastGCPercent > boardHeap {
 		return squeezedGCPercent
 	}
-	percent := 100 * garbage / live
-	return int(min(max(percent-percent%leastGCPercent, leastGCPercent), mostGCPercent))
+	// Each change stops the world, so it goes by steps. A whole one would halve a large Body's allowance as its heap passes that.
+	percent, step := 100*garbage/live, uint64(leastGCPercent)
+	if percent < 100 && scanned >= smallScan {
+		step /= 5
+	}
+	return int(min(max(percent-percent%step, leastGCPercent), mostGCPercent))
 }

@@ -24,6 +24,7 @@ func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 		{"the same amid two checkpoints", 56 << 20, 4 << 20, 800e6, 1, board, 20},
 		{"the same with memory to spare", 56 << 20, 4 << 20, 800e6, 1, server, 50},
 		{"one large program", 32 << 20, 20 << 20, 60e6, 1, server, 100},
+		{"one that is a little larger", 33 << 20, 20 << 20, 60e6, 1, server, 90},
 		{"some quiet Bodies", 100 << 20, 50 << 20, 1e6, 60, server, 100},
 		{"the same Bodies when busy", 100 << 20, 50 << 20, 100e6, 60, server, 500},
 		{"many Bodies", 400 << 20, 400 << 20, 800e6, 500, server, 200},
