@@ -19,6 +19,7 @@ These are alternating runs of `bodylab house --size 1400 --rate 3000`, each pair
 
 So it costs about 3% of the CPU. The medians of p99 are equal, but the worst run is worse. A sixth pair (283 and 110 MiB; 35 and 381 ms) ran beside a compiler, and is left out.
 At 5,000 a second the cost is plainer. [Beside the last release](house.md), and so with other changes too, the CPU was 7% higher in all three pairs, and p99 was 37, 44 and 40 ms against 47, 24 and 27.
+That tail did not hold up: with [three small changes](misses.md#what-was-gained), five later pairs had a median of 34 ms against 46.
 
 ## The squeeze cost rate
 

@@ -526,3 +526,65 @@ All hosts were up for 4 s before each loss, and not the usual 6. The medians of 
 
 Four runs of 150 s on bad Wi-Fi had no needless plan, and a p99 of 397, 471, 426 and 418 ms. The first version's peak was 206,250 three times, on a second VM. Its 60 Bodies were not run again.
 NATS's peak was under half of what it has been, and why was not traced. The needless plans among 60 Bodies were not traced either. They came in every run, where they once came in one of three.
+
+### With the VM full
+
+This and the next section have [three small changes](misses.md#what-was-gained), on `38806edc` here and on `d51a3a60` there. *Before* is without them.
+Up to eight benchmarks ran at once. **Today's build always went first, while the VM was busiest,** which spoils the first six rows. They were taken again, and the others are the published ones.
+
+| Figure | Now | Before | `3b4e5495` |
+|---|---|---|---|
+| House: p99, ms | 19; 16; 19 | 24; 16; 37 | 42; 26; 55 |
+| 1,400 components: p99, ms | 39; 96; 68; 84 | 73; 57; 31; 50 | 36; 44; 31; 56 |
+| Highest rate | 15,000; 13,750; 22,500 | 22,500; 15,000; 17,500 | 13,750; 16,250; 20,000 |
+| 20 wildcards | 11,875; 9,375; 11,875 | 9,375; 11,250; 10,625 | 4,375; 4,688; 5,625 |
+| Two cores: p99, ms | 7.0; 5.5; 4.5 | | 7.4; 4.0; 4.7 |
+| Two cores: CPU, µs | 127; 124; 125 | | 124; 115; 109 |
+| Windows of 5 s, in steps of 15 s | 4,688; 7,500; 6,875 | | 4,375; 4,688; 4,375 |
+| Cards: p99, ms, three times for each of three seeds | 100, 89, 93; 90, 88, 90; 88, 91, 83 | | 266; 373; 786 |
+| The leader's stall, ms | 84; 91; 92 | | 1,047; 1,043; 1,060 |
+| The worse follower's stall | 66; 73; 93 | | 69; 93; 93 |
+| A refill, s | 5.9; 5.9; 5.9 | | 39; 40; 40 |
+| Deploys, ms | 103, 94, 72; 104, 85, 92; 108, 129, 102 | | 323, 237, 235; 252, 244, 254; 266, 228, 221 |
+| A quiet home's timers: p99, ms | 3.0; 3.1; 4.4 | | 53; 53; 53 |
+| Its syncs a day with only a history, thousands | 253; 287; 285 | | 253; 289; 285 |
+
+On two cores the first version had a p99 of 28, 27 and 26 ms at 351, 349 and 352 µs, and NATS 21, 22 and 18 ms at 340, 336 and 337.
+
+| Devices: p99, ms, and CPU, µs | 100 a second | 1,000 | 5,000 |
+|---|---|---|---|
+| Now | 2.4, 3.1, 2.5; 1411, 1444, 1410 | 4.0, 2.8, 3.1; 800, 733, 717 | 6.3, 5.3, 5.3; 193, 200, 181 |
+| RabbitMQ | 7.2, 3.8, 2.4; 4702, 4786, 4414 | 4.1, 4.2, 4.4; 2388, 2469, 2452 | 12, 12, 12; 783, 831, 806 |
+| NATS | 2.9, 2.9, 2.7; 8136, 8250, 7731 | 3.2, 2.7, 2.9; 3420, 3421, 3416 | 5.1, 5.1, 6.1; 868, 909, 875 |
+| Mosquitto with Node-RED | 44, 42, 40; 1093, 885, 1272 | 6.1, 6.1, 5.9; 440, 458, 461 | 8.5, 3.6, 4.6; 256, 246, 260 |
+
+The release's column for devices is from the first VM. Node-RED's 40 ms at a low rate looks like Nagle's algorithm in its client, which was left as it comes.
+
+### With four heavy benchmarks at a time
+
+The versions took turns at going first.
+
+| Figure | Now | Before | `3b4e5495` |
+|---|---|---|---|
+| House: p99, ms | 19; 24; 15; 20 | 28; 17; 19; 17 | 35; 28; 26; 25 |
+| CPU an event, µs | 241; 262; 272; 242 | 255; 246; 260; 252 | 260; 244; 290; 249 |
+| The largest host, MiB | 81; 76; 78; 70 | 79; 79; 74; 82 | 85; 77; 77; 84 |
+| 1,400 components: p99, ms | 24; 38; 34; 35; 21 | 39; 48; 37; 44; 27 | 46; 48; 40; 28; 56 |
+| CPU an event, µs | 313; 309; 314; 324; 309 | 322; 309; 312; 313; 302 | 319; 326; 307; 303; 319 |
+| Highest rate | 21,250; 21,250; 20,000 | 23,750; 18,750; 21,250 | 20,000; 16,250; 17,500 |
+| 20 wildcards | 11,250; 12,500; 11,875 | 11,875; 10,625; 10,625 | 5,000; 4,062; 3,750 |
+| Two cores: p99, ms | 3.7; 4.4; 4.0; 4.4; 3.4; 4.7 | | 3.6; 3.7; 4.7; 4.7; 4.0; 3.9 |
+| Two cores: CPU, µs | 112; 112; 116; 106; 98; 124 | | 110; 106; 113; 102; 109; 109 |
+| Silent, on bad Wi-Fi, ms | 766 663 698 704 732 1140 807 667 697 670 691 679 | | 726 879 1466 693 1047 658 799 679 866 665 736 660 |
+| Round trips of 100 ms: silent; killed | 925 499 760 1024 704 614 752 697; 945 553 636 896 868 428 848 507 | | 873 590 767 1176 661 548 826 678; 962 747 596 797 605 575 756 706 |
+| An idle reader | 306 156 207 61 201 142 267 47 184 141 179 143 | | 181 143 182 141 183 61 213 141 182 2 179 141 |
+| An idle sender | 179 141 230 61 224 181 178 159 178 142 192 92 | | 180 141 268 142 244 2 178 141 178 141 202 140 |
+| The worst pause in four leaves | 14; 23; 26 | | 17; 15; 19 |
+| A home's links: p99, ms | 17; 49; 16 | | 17; 21; 17 |
+| Other devices' p99 beside a flood, ms | 50; 55; 109 | | 21; 25; 11 |
+
+The last five rows and the peers' highest rates shared the disk with each other, except for the idle ones. Those rates were the same three times, except that Node-RED once held 13,750.
+
+**A host has 2 MiB more than in the release, with a program file that is 3 MB larger, and three rows are plainly worse.** The flood's did not hold up: eight more turns on another machine had medians of 12 and 10 ms, against 10 and 21.
+The idle reader's two slow losses were not traced; `64583b14` had one of 285 ms.
+The CPU on two cores is real. Two more pairs that ran at once gave 146 against 141 µs, and 146 against 142. The profiles differ a little everywhere, and most in the leader's feeds and in polls that each round makes. No one cause was found.

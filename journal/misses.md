@@ -8,13 +8,28 @@
 | Miss | Floor | Profile | What failed |
 |---|---|---|---|
 | CPU an event | 106 to 139 µs, with 500 commits a second | [Below](#the-leader) | [Waves that wait for each other](house-shapes.md#the-house) |
-| p99 | About 3 ms, which is a quiet home's | [Below](#the-tail) | [Less garbage](collector.md), and more of it |
+| p99 | About 3 ms, which is a quiet home's | [Below](#the-tail) | [Less garbage](collector.md), and [more of it](#what-was-gained) |
 | Highest rate | One loop at 16 µs a message. It takes 36. | [Below](#the-leader) | Parsing apart from the loop was weighed, and would save an eighth at most |
 | 20 inputs on a wildcard | 25,000 a second, as one input and twenty `map`s hold | [Each copy is logged, converted and joined](house-shapes.md#many-inputs-on-one-message) | Three changes doubled it. Merging the inputs was not tried. |
 | Sliding windows | A running sum | [The work grows with the square of the rate](house-shapes.md#the-sliding-window) | Two changes doubled it. A list that is kept was not built. |
 | A deploy's pause | 20 ms | [Below](#a-deploy) | [A shortcut in `CarryTo`](deploy-pause.md#the-floor-and-what-is-left) |
 | Memory | 52 MiB, for the program's pages and the live heap | [By part](collector.md#why-200-components-still-take-80-mib) | `GOGC=100`, and a copy of the file in memory |
 | Syncs a day | 17,280 | One for each event, and a tenth more | Nothing was tried. [The design, and what stands in its way](cards.md#sparing-the-card-not-built) |
+
+### What was gained
+
+The first three are kept. Collections are the leader's, in three alternating runs of 12 s at 1,400 components on a busy machine.
+
+| Change | By itself |
+|---|---|
+| An answer to a runner has one table of visits, and not one for each component | From 55, 52 and 56 collections to 52, 50 and 52 |
+| A payload's record and its `emit` use the round's memory, and numbers are checked without building a set | Then 48, 48 and 54. With 20 wildcards at 7,000 a second, an event went from 191, 197 and 198 µs to 197, 188 and 184, and p99 from 65, 143 and 65 ms to 59, 103 and 40. |
+| The collector's pace has finer steps below 100%. A heap of 33 MiB had been allowed 16 of garbage, where one of 32 got 32. | Then 48, 46 and 48 |
+| All three | At 1,400 components, p99 fell in five pairs of five, from a median of 39 ms to 34. The house's CPU and highest rate did not move. |
+| `GOGC=800`, to see what collections cost | At 1,400 components, p99 was 29, 32, 36, 35 and 16 ms, for 370 MiB. So the collector is not what sets that tail, as we had thought. |
+| Go's profile-guided build, from six profiles of houses | None. The house took 254, 256, 262 and 214 µs beside 241, 262, 272 and 242, and the reference a median of 118 beside 112. It had seemed to save 12% while it always ran last, as the VM calmed down. |
+
+The last two need no code: one is a variable, and the other is `go build -pgo`.
 
 ### The leader
 
