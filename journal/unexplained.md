@@ -2,7 +2,7 @@
 
 Each of these was seen, and its cause was never shown. None has a test. Most have been [played again](waits.md#the-unexplained-events-played-again).
 
-- In the overloaded fleet of 12,000, at least 58 Bodies [had not delivered all saved values](where-the-time-goes.md#what-was-missing-at-the-end) 22 s after the load. Some had probably lost two disks before the first was replaced. The rest may have been late or stuck.
+- In the overloaded fleet of 12,000, at least 18 Bodies still made plans, but [had not delivered all saved values](stuck-bodies.md#what-became-of-the-58) 22 s after the load. They were probably late.
 - A confined command's rename between two of its folders [failed once](bugs/confined-rename-fails.md#one-failure) under the race detector, and not in 133 further runs of that test.
 - On a starved machine, a retained message [once overtook the queue](bugs/retained-overtakes-queue.md) of an outside broker that had MQTT 3.1.1 and hid its name.
 - On slow cards, one run of the house had a p99 of 680 ms, where others had under 100.

@@ -55,7 +55,7 @@ A commit needs only a majority, but a component or a leader on a starved host ho
 The machines' reports list only their first violations, which name 58 of those Bodies. In 31 of them a replacement had failed, and in 15 those of two or more hosts had.
 
 The lab may take a neighbourhood's next disk 10 s after the last, and a replacement took 41 s at p90. So those 15 probably lost two holders' disks at once, which no promise covers, and **their waiting values would then be gone for good**.
-The others are untraced: 22 s of closing was too short to tell late from stuck. The [run of 768](fleet-disk.md#through-a-storm-and-churn) showed the same on one machine, where it is cheaper to trace.
+22 s of closing was too short to tell late from stuck, but [the logs later showed](stuck-bodies.md) what became of most. The [run of 768](fleet-disk.md#through-a-storm-and-churn) showed the same on one machine, where it is cheaper to trace.
 
 ## What stands in the way
 
