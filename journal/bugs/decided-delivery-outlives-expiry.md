@@ -25,28 +25,28 @@ A message that is sent again still outlasts MQTT 5's own expiry, as that standar
 | The leader alone judges, as it sends the batch | That misses a host that is paused, and a batch that is sent ahead of its commit. |
 | Store the steady time in the order | It starts afresh when a majority restarts, which is the longest of these waits. |
 
-**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`.
+**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`. A wait after the host has taken the batch, as for a client that does not read, is not counted.
 
 **Tests.** With the host's judgement taken out, `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` and `TestACommandThatExpiresOnItsWayToItsHostIsReported` fail. The tester's script passed in all three ways, and so did one record check of 80 s with 33 faults.
 The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in about 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
 
 ## Behind the subscriber's link
 
-The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
+This is open. The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
 
-**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker did not.
+**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker does not.
 
-**Fix.** The host notes at which byte of the connection each such write ends, and asks the kernel how many bytes the client's end has acknowledged. If a command is not among them when it expires, the host resets the connection, which discards them.
-Until then the socket is set to reset at any close, so a killed host leaves nothing behind either. The broker then drops and reports the command as it does after any lost connection, and the client's will is sent sooner than its keep-alive would have had it.
+**A fix that lost.** Commits `6f7d2abb` and `7b4d4c08` noted at which byte of the connection each such write ended, and asked the kernel how many bytes the client's end had acknowledged. If a command was not among them when it expired, the host reset the connection, which discards them.
+That stopped the late command over TCP, TLS and WebSocket, and reset no healthy link in 400 commands with an expiry of 200 ms. But independent testers (models) showed two worse faults within minutes, so it was undone:
 
-| Option | Why not, on paper |
-|---|---|
-| Wait for the client's PUBACK | QoS 0 has none, and a client that acknowledges slowly would lose its connection though it has the command. |
-| Count the kernel's retransmissions, as an effect does | That misses a command that waits unsent behind a closed window. |
-| `TCP_USER_TIMEOUT` | It holds for all the connection's bytes, starts again at any progress, and is only in Linux. |
+| Subscriber | With the reset | `3b4e5495` |
+|---|---|---|
+| A clean session at QoS 1, whose link is down for 4 s | It lost all four commands that had no expiry, and nothing was reported. The reset was lost on the dead link too, so it stayed deaf until its next ping. | It got all four, and the late one. |
+| A lasting session at 400 kbit/s, sent 300 KB and then a command every 2 s that expires in 2 s | It heard nothing in 40 s and seven connections, since each reset began the large message again. | It got the large message, and 19 commands of 20. |
 
-**Limits.** A command that reaches the host in its last second has a whole second, since even a working link takes a moment to acknowledge. What the client's own kernel has taken cannot be recalled.
-A host that is itself paused resets nothing until it runs again. A subscriber that reads so slowly that commands expire in its host's buffers now loses its connection, where it used to get them late.
+**Wrong guess.** We took a reset for an ordinary lost connection, which costs only time. It also ends a clean session, and discards all progress on the bytes ahead of the command.
 
-**Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` failed before. It now also expects the report at QoS 0 and 1, and that a subscriber with a working link keeps its connection.
-An independent tester (a model) found that an overdue command in front of a large message stayed in the writer's buffer, and raced the reset. Its loss at QoS 0 was also unreported if the kernel's queue was empty. `TestAnOverdueCommandIsNeverWritten` failed for both.
+**What a fix needs.** A command should be written only once the bytes before it are acknowledged, and be dropped unwritten if it expires first. Then only a command that is itself on a dead link calls for a reset.
+The broker must keep a clean session through that reset, as it does through the loss of a host, and report what was unconfirmed. `TCP_USER_TIMEOUT` is no way out: on paper it ends the connection just the same, and for any of its bytes.
+
+**Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` is marked to fail.

@@ -41,9 +41,7 @@ func ReadLapse(body []byte) (l Lapse, ok bool) {
 // lapses reports whether a delivery has expired after a wait, and has then told the broker. Otherwise it shortens its Lifetime.
 func (l *Link) lapses(o *Order, deadline Deadline, wait time.Duration) bool {
 	if left := deadline.Left - wait; left > 0 || o.Again && !deadline.Commanded {
-		if o.Lifetime = min(o.Lifetime, Lifetime(left)); deadline.Commanded {
-			o.Due = left
-		}
+		o.Lifetime = min(o.Lifetime, Lifetime(left))
 		return false
 	}
 	body := wire.AppendBool(wire.AppendUints(nil, uint64(Weight(len(o.Message)))), deadline.Commanded)

@@ -68,8 +68,6 @@ type Order struct {
 	// Message is encoded. It is empty if Large is set, which then names one of the Batch's.
 	Message []byte
 	Large   uint64
-	// Due is not encoded. The Link sets it to the time that an mqtt_out's value has left, and its listener to when that ends.
-	Due time.Duration
 }
 
 // Code is the one reason of an order that has no filters.

@@ -55,7 +55,6 @@ type conn struct {
 	shelved int64
 	hush    hush
 	lapse   lapse
-	recall  recall
 	// room is for the packet in hand.
 	room *claim
 	// reachable ends shortly before the socket is closed for the loss of its address.
@@ -154,6 +153,12 @@ func (c *conn) hangUp() {
 			_ = half.CloseWrite() // It may be closed already.
 		}
 	}
+}
+
+// hasStalled reports whether the client's end has yet to acknowledge a delivery at QoS 0.
+func (c *conn) hasStalled() bool {
+	since := c.sinceFleeting.Load()
+	return since > 0 && int64(nonblock.CorkOf(c.socket).Unacknowledged()) >= since
 }
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.

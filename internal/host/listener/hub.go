@@ -259,8 +259,6 @@ func (h *hub) Obey(order brokerlink.Order) {
 	case order.Kind == brokerlink.Disconnect:
 		ch.resume()
 		ch.part()
-	case order.Due > 0:
-		order.Due = dueOf(order.Due)
 	}
 	if ch.orders = append(ch.orders, order); len(ch.orders) == 1 {
 		ch.stir()

@@ -100,7 +100,6 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	defer l.shelf.release(c)
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
-	defer c.endRecall()
 	var hello *brokerlink.Hello
 	err := shield.Logged(c.log, func() (err error) { hello, err = l.greet(c, door); return err })
 	if l.strangers.Leave(socket); err != nil {

@@ -2,10 +2,8 @@ package listener
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"math"
-	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -32,8 +30,6 @@ type writer struct {
 	unreported int
 	// fleeting is set if the next write has a delivery at QoS 0.
 	fleeting bool
-	// due is the first Due in the next write, or 0.
-	due time.Duration
 }
 
 func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
@@ -51,26 +47,19 @@ func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
 }
 
 // flush writes what has gathered, and then a payload.
-func (w *writer) flush(payload []byte) error {
+func (w *writer) flush(payload []byte) (err error) {
 	if w.fleeting {
 		w.sinceFleeting.Store(1)
 	} else if w.sinceFleeting.Load() > 0 {
 		w.sinceFleeting.Add(int64(w.out.Len() + len(payload)))
 	}
-	defer w.out.Reset() // What is overdue must not go with the next write either.
-	due := w.due
-	if w.fleeting, w.due = false, 0; due > 0 {
-		return w.writeBy(due, func() error { return w.write(payload) })
-	}
-	return w.write(payload)
-}
-
-func (w *writer) write(payload []byte) (err error) {
+	w.fleeting = false
 	for _, part := range [...][]byte{w.out.Bytes(), payload} {
 		if len(part) > 0 && err == nil { // WebSocket would make a message of an empty one.
 			_, err = w.conn.out.Write(part)
 		}
 	}
+	w.out.Reset()
 	return err
 }
 
@@ -147,9 +136,7 @@ func (w *writer) deliver(o *brokerlink.Order) error {
 		return errors.Join(err, errEnded)
 	}
 	w.unreported += brokerlink.Weight(len(o.Message))
-	if w.fleeting = w.fleeting || o.IsFleeting(); o.Due > 0 {
-		w.due = min(cmp.Or(w.due, o.Due), o.Due)
-	}
+	w.fleeting = w.fleeting || o.IsFleeting()
 	switch {
 	case w.largest > 0 && uint32(w.out.Len()-start+len(message.Payload)) > w.largest:
 		w.out.Truncate(start)

@@ -19,9 +19,6 @@ type Conn struct {
 	net.Conn
 	handle
 	in, out transfer
-	// written counts the bytes that the kernel has taken. counting is held across each call that adds to them.
-	counting sync.Mutex
-	written  int64
 }
 
 // transfer is one direction of a Conn. Its argument and results live here, so that the callback
@@ -47,11 +44,6 @@ func Wrap(tcp *net.TCPConn) (*Conn, error) {
 		return done
 	}
 	c.out.attempt = func(fd uintptr) bool {
-		c.counting.Lock()
-		defer func(before int) {
-			c.written += int64(c.out.moved - before)
-			c.counting.Unlock()
-		}(c.out.moved)
 		for len(c.out.rest) > 0 && c.out.failure == nil {
 			if !c.out.move(write, fd) {
 				return !c.out.patient

@@ -63,15 +63,6 @@ func (c *Cork) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// Taken counts the bytes of all the writes that have returned.
-func (c *Cork) Taken() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.counting.Lock()
-	defer c.counting.Unlock()
-	return c.written + int64(len(c.gathered))
-}
-
 func (c *Cork) drain(write func([]byte) (int, error)) error {
 	if c.gathered == nil {
 		return nil

@@ -11,17 +11,6 @@ func (c *Cork) Unacknowledged() (bytes int) {
 	return bytes
 }
 
-// Acknowledged counts those that it has, from the connection's start. It is 0 once this end is closed.
-func (c *Cork) Acknowledged() (bytes int64) {
-	c.control(func(fd uintptr) {
-		c.counting.Lock()
-		defer c.counting.Unlock()
-		queued, _ := sendQueue(int(fd))
-		bytes = c.written - int64(queued)
-	})
-	return bytes
-}
-
 // Arrived counts the bytes that the kernel has from the other end, and that are not read yet.
 func (c *Cork) Arrived() (bytes int) {
 	c.control(func(fd uintptr) { bytes, _ = receiveQueue(int(fd)) })
