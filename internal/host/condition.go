@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
@@ -20,7 +21,7 @@ const surveyEvery = 2 * time.Second
 type surroundings struct {
 	addrs []string
 	space
-	starved  bool
+	hunger   lag.Hunger
 	shared   bool
 	crowded  bool
 	calendar msg.Calendar
@@ -37,7 +38,7 @@ func (h *Host) watchSurroundings() {
 	var hunger hunger
 	for {
 		old := h.surroundings.Load()
-		found := &surroundings{addrs: old.addrs, starved: old.starved, calendar: old.calendar}
+		found := &surroundings{addrs: old.addrs, hunger: old.hunger, calendar: old.calendar}
 		var measured chan struct{}
 		stale := true
 		select {
@@ -50,15 +51,15 @@ func (h *Host) watchSurroundings() {
 		case <-tick.C:
 			h.storage.tend()
 			found = h.survey()
-			found.starved = hunger.review(h.loop.Worked(), processCPU())
+			found.hunger = hunger.review(h.loop.Worked(), processCPU())
 		}
-		found.shared, found.crowded = h.crowded(found.starved)
+		found.shared, found.crowded = h.crowded(found.hunger)
 		// One thread costs latency, so it is for when cores are short and longer waves can save no more.
-		h.loop.SetCrowded(found.starved && h.holdsLongest())
+		h.loop.SetCrowded(found.hunger != lag.Fed && h.holdsLongest())
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
 			old.diskFree != found.diskFree || old.of != found.of || old.calendar != found.calendar ||
-			old.starved != found.starved || old.shared != found.shared || old.crowded != found.crowded
+			old.hunger != found.hunger || old.shared != found.shared || old.crowded != found.crowded
 		if changed {
 			h.surroundings.Store(found)
 		} else if !stale {
@@ -112,7 +113,7 @@ func (l *MemberRun) declare() {
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Sleeping: l.leaving && h.sleeping.Load(), Battery: h.portable, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
-		Memory: portion.memory, CallBytes: l.body.callBytes(), Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
+		Memory: portion.memory, CallBytes: l.body.callBytes(), Hunger: found.hunger, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
 	condition.Shared, condition.Crowded, condition.Ceiling = found.shared, found.crowded, h.ceiling()
 	condition.Outside, condition.Noticed, condition.MQTT = l.outside, l.noticed, l.body.servesMQTT.Load()

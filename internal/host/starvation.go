@@ -3,24 +3,33 @@ package host
 import (
 	"syscall"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/lag"
 )
 
 // hunger tells a host that others hold up from one that only has much to do. The jobs of the
 // second take no longer by the clock than the process has of the processor.
 type hunger struct {
 	worked, cpu time.Duration
-	starved     bool
+	level       lag.Hunger
 }
 
 // review takes how long all jobs have run so far, and the process's CPU time.
-func (h *hunger) review(worked, cpu time.Duration) (starved bool) {
+func (h *hunger) review(worked, cpu time.Duration) lag.Hunger {
 	const leastWork = surveyEvery / 50 // less says nothing
 	wanted, had := worked-h.worked, cpu-h.cpu
-	if h.worked, h.cpu = worked, cpu; h.starved {
-		wanted += wanted / 8 // so that it does not flicker
+	h.worked, h.cpu = worked, cpu
+	grade := func(wanted time.Duration) lag.Hunger {
+		switch {
+		case wanted < leastWork || had >= wanted:
+			return lag.Fed
+		case 2*had >= wanted:
+			return lag.HeldUp
+		}
+		return lag.Starving
 	}
-	h.starved = wanted >= leastWork && had < wanted
-	return h.starved
+	h.level = min(max(h.level, grade(wanted)), grade(wanted+wanted/8)) // so that it does not flicker
+	return h.level
 }
 
 func processCPU() time.Duration {

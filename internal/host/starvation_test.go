@@ -3,6 +3,8 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/lag"
 )
 
 func TestOnlyAHostThatIsHeldUpIsStarved(t *testing.T) {
@@ -10,11 +12,14 @@ func TestOnlyAHostThatIsHeldUpIsStarved(t *testing.T) {
 	var worked, cpu time.Duration
 	for i, survey := range []struct {
 		worked, cpu time.Duration // in milliseconds
-		starved     bool
-	}{{8000, 9000, false}, {10, 1, false}, {1000, 600, true}, {1000, 1050, true}, {1000, 1200, false}, {1000, 1050, false}} {
+		want        lag.Hunger
+	}{
+		{8000, 9000, lag.Fed}, {10, 1, lag.Fed}, {1000, 600, lag.HeldUp}, {1000, 1050, lag.HeldUp}, {1000, 1200, lag.Fed}, {1000, 1050, lag.Fed},
+		{1000, 450, lag.Starving}, {1000, 550, lag.Starving}, {1000, 600, lag.HeldUp}, {1000, 550, lag.HeldUp},
+	} {
 		worked, cpu = worked+survey.worked*time.Millisecond, cpu+survey.cpu*time.Millisecond
-		if h.review(worked, cpu) != survey.starved {
-			t.Errorf("survey %d: starved should be %v", i, survey.starved)
+		if got := h.review(worked, cpu); got != survey.want {
+			t.Errorf("survey %d: its hunger is %d, not %d", i, got, survey.want)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -64,12 +65,15 @@ func (h *Host) WaveAnswered(queued time.Duration) {
 }
 
 // crowded reports whether the host has many busy Bodies, and whether they queue behind each other, or behind those of other hosts on its machine.
-func (h *Host) crowded(starved bool) (shared, crowded bool) {
+func (h *Host) crowded(hunger lag.Hunger) (shared, crowded bool) {
 	h.waves.Lock()
 	defer h.waves.Unlock()
 	at := now()
+	if hunger == lag.Starving {
+		h.waves.StayShared(at)
+	}
 	hold := h.waves.Hold(at, h.busy.Load())
-	return h.waves.Shared(at), hold > 0 || starved && h.waves.Shared(at)
+	return h.waves.Shared(at), hold > 0 || hunger != lag.Fed && h.waves.Shared(at)
 }
 
 func (h *Host) holdsLongest() bool {

@@ -13,10 +13,14 @@ import (
 )
 
 func (m *Member) pollElection() {
-	if slices.ContainsFunc(m.peers.All, func(p *peers.Peer) bool { return p.Greeted && p.Greeting.Lag == lag.Slow }) {
+	if slices.ContainsFunc(m.peers.All, func(p *peers.Peer) bool { return p.Greeted && p.Greeting.Lag >= lag.Slow }) {
 		m.local.Lag.Compare(m.local.Now)
 	}
-	m.local.Lag.Poll(&m.local.Round, m.local.Condition.Starved, m.local.Condition.Shared)
+	hunger := m.local.Condition.Hunger
+	if m.View().Version < lag.StarvedVersion || !m.local.Condition.Shared { // A lone Body is only late, and loses no inputs.
+		hunger = min(hunger, lag.HeldUp)
+	}
+	m.local.Lag.Poll(&m.local.Round, hunger, m.local.Condition.Shared)
 	r := m.local.Replica
 	if r == nil || !r.Started() || !m.local.Active() {
 		return

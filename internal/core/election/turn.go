@@ -48,7 +48,7 @@ func (e *Election) turn(holders view.Holders) time.Duration {
 func (e *Election) prefers(p *peers.Peer, moreLoad int) int {
 	m := e.member
 	mine, theirs := m.Lag.Announced(m.Now), p.Greeting.Lag
-	if (mine == lag.Slow) != (theirs == lag.Slow) {
+	if mine != theirs && max(mine, theirs) >= lag.Slow {
 		return cmp.Compare(theirs, mine)
 	}
 	if tunnelled := e.tunnelled(); tunnelled && !p.Greeting.Indirect {

@@ -8,17 +8,36 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Level is how a member's host keeps up. It is coarse and sticky, since each change is announced.
 type Level int
 
 // The levels. A member with little to do is Prompt. One whose host only has too much to do is
-// no worse than Busy: its work would make any other host as late.
+// no worse than Busy: its work would make any other host as late. One whose host is Starving is a level worse than its wait says.
 const (
 	Prompt Level = iota
 	Busy
 	Slow
+	Starved
+)
+
+// StarvedVersion is the first in which a member can be Starved.
+const StarvedVersion version.Number = 6
+
+// Outpaces reports whether work would be much better off at this level than at another.
+// The step between them keeps it from going to and fro.
+func (l Level) Outpaces(other Level) bool { return l+1 < other }
+
+// Hunger is how much something other than its own work holds a host up.
+type Hunger int
+
+// A host is HeldUp if it waits for a core at all, as most do on a busy machine, and Starving if it waits for longer than it runs.
+const (
+	Fed Hunger = iota
+	HeldUp
+	Starving
 )
 
 const (
@@ -44,6 +63,7 @@ type Meter struct {
 
 	due, spacing, mean time.Duration
 	level              Level
+	hunger             Hunger
 	// stalledAt is when its disk was last seen to be stalled, or 0.
 	slowUntil, stalledAt time.Duration
 }
@@ -69,12 +89,12 @@ func (m *Meter) Compare(now time.Duration) {
 }
 
 // Poll is for the start of each round. Alarms are unevenly spaced, so that they keep in step with no load.
-func (m *Meter) Poll(round *timing.Round, starved, shared bool) {
-	if starved && m.steadyTo-m.steadyFrom >= steadyTime && round.Now-m.steadyTo <= steadyGap {
+func (m *Meter) Poll(round *timing.Round, hunger Hunger, shared bool) {
+	if m.hunger = hunger; hunger != Fed && m.steadyTo-m.steadyFrom >= steadyTime && round.Now-m.steadyTo <= steadyGap {
 		m.samples = flowSamples
 	}
 	if m.due != 0 && round.Due(m.due) {
-		if m.sample(min(round.Now-m.due, longest)); !starved {
+		if m.sample(min(round.Now-m.due, longest)); hunger == Fed {
 			m.level = min(m.level, Busy)
 		}
 		if m.due, m.samples = 0, m.samples-1; m.samples == 0 {
@@ -83,7 +103,7 @@ func (m *Meter) Poll(round *timing.Round, starved, shared bool) {
 	}
 	if m.due == 0 && m.samples > 0 {
 		m.spacing = (m.spacing + timing.LagInterval*618/1000) % timing.LagInterval // the golden ratio
-		if m.due = round.Now + timing.LagInterval/2 + m.spacing; shared {
+		if m.due = round.Now + timing.LagInterval/2 + m.spacing; shared && hunger != Starving {
 			m.due += sharedRest
 		}
 		round.WakeAt(m.due)
@@ -112,7 +132,12 @@ func (m *Meter) Mean() time.Duration { return m.mean }
 func (m *Meter) Measures() bool { return m.samples > 0 }
 
 // Level is as measured.
-func (m *Meter) Level() Level { return m.level }
+func (m *Meter) Level() Level {
+	if m.hunger == Starving {
+		return m.level + 1
+	}
+	return m.level
+}
 
 // Yield notes that the member gives up the lead for being Slow.
 func (m *Meter) Yield(now time.Duration) { m.slowUntil = now + timing.SlowMemory }
@@ -128,19 +153,21 @@ func (m *Meter) Stalled(now time.Duration) {
 // Announced is the level by which others should choose.
 func (m *Meter) Announced(now time.Duration) Level {
 	if now < m.slowUntil {
-		return Slow
+		return max(m.Level(), Slow)
 	}
-	return m.level
+	return m.Level()
 }
 
 // Spell adds up the time for which something is so, less the time for which it is not. Its zero value is ready.
 type Spell struct{ sum, at time.Duration }
 
-// Note takes whether it has been so since the last call, and returns the sum.
-func (s *Spell) Note(so bool, now time.Duration) time.Duration {
+// Note takes whether it has been so since the last call, and at what level, and returns the sum.
+func (s *Spell) Note(so bool, level Level, now time.Duration) time.Duration {
 	elapsed := min(now-s.at, 2*timing.LagInterval) // nobody looked for longer
 	if s.at = now; !so {
 		elapsed = -elapsed
+	} else if level == Starved {
+		elapsed *= timing.StarvedHaste
 	}
 	s.sum = max(s.sum+elapsed, 0)
 	return s.sum

@@ -10,21 +10,21 @@ import (
 // host gives a Meter its rounds, each late by the same time, and so many bytes before each.
 type host struct {
 	Meter
-	round timing.Round
-	fed   bool
+	round  timing.Round
+	hunger Hunger
 }
 
 func (h *host) run(length, late time.Duration, bytes int) (rounds int) {
 	for end := h.round.Now + length; h.round.Now < end; rounds++ {
 		h.round.Begin(h.round.Next + late)
 		h.Hear(bytes, h.round.Now)
-		h.Poll(&h.round, !h.fed, false)
+		h.Poll(&h.round, h.hunger, false)
 	}
 	return rounds
 }
 
 func TestLevelsFollowTheWaitAndAreSticky(t *testing.T) {
-	h := new(host)
+	h := &host{hunger: HeldUp}
 	for _, step := range []struct {
 		late time.Duration
 		want Level
@@ -43,14 +43,26 @@ func TestLevelsFollowTheWaitAndAreSticky(t *testing.T) {
 }
 
 func TestAHostThatIsNotStarvedIsOnlyBusy(t *testing.T) {
-	h := &host{fed: true}
+	h := new(host)
 	if h.run(timing.SlowSpell, time.Second, flowBytes); h.Level() != Busy {
 		t.Errorf("its level is %d", h.Level())
 	}
 }
 
+func TestAStarvingHostIsALevelWorse(t *testing.T) {
+	for late, want := range map[time.Duration]Level{0: Busy, timing.SlowLag - time.Millisecond: Slow, 2 * timing.SlowLag: Starved} {
+		h := &host{hunger: Starving}
+		if h.run(timing.SlowSpell, late, flowBytes); h.Level() != want {
+			t.Errorf("rounds that are %v late give level %d, not %d", late, h.Level(), want)
+		}
+		if h.Yield(h.round.Now); h.Announced(h.round.Now) != max(want, Slow) {
+			t.Errorf("having yielded at level %d, it announces %d", want, h.Announced(h.round.Now))
+		}
+	}
+}
+
 func TestATrickleSetsNoAlarmAndEndsTheLag(t *testing.T) {
-	h := new(host)
+	h := &host{hunger: HeldUp}
 	h.run(timing.SlowSpell, time.Second, flowBytes)
 	h.run(2*timing.IdlePoll, time.Second, 100)
 	if rounds := h.run(10*timing.IdlePoll, 0, 100); rounds > 10 || h.Level() != Prompt {
@@ -59,13 +71,13 @@ func TestATrickleSetsNoAlarmAndEndsTheLag(t *testing.T) {
 }
 
 func TestAStarvedHostIsMeasuredOnFewBytesIfTheyComeSteadily(t *testing.T) {
-	for _, starved := range []bool{true, false} {
+	for hunger, starved := range []bool{Fed: false, HeldUp: true} {
 		var m Meter
 		var round timing.Round
 		for round.Now < timing.SlowSpell {
 			round.Begin(round.Now + 6*timing.SlowLag)
 			m.Hear(100, round.Now)
-			m.Poll(&round, starved, false)
+			m.Poll(&round, Hunger(hunger), false)
 		}
 		if m.Measures() != starved || (m.Level() == Slow) != starved {
 			t.Errorf("starved: %v, measured: %v, level %d", starved, m.Measures(), m.Level())
@@ -74,7 +86,7 @@ func TestAStarvedHostIsMeasuredOnFewBytesIfTheyComeSteadily(t *testing.T) {
 }
 
 func TestABurstFadesBeforeAnythingMoves(t *testing.T) {
-	h := new(host)
+	h := &host{hunger: HeldUp}
 	h.run(timing.SlowSpell/2, time.Second/4, flowBytes)
 	if h.run(timing.SlowSpell/2, 0, flowBytes); h.Level() == Slow {
 		t.Errorf("the mean is still %v", h.Mean())
@@ -101,7 +113,7 @@ func TestASharedHostIsWokenLessAndStillFoundSlow(t *testing.T) {
 	for at := time.Second; at < timing.SlowSpell; at, rounds = round.Next+4*timing.SlowLag, rounds+1 {
 		round.Begin(at)
 		m.Hear(flowBytes, at)
-		m.Poll(&round, true, true)
+		m.Poll(&round, HeldUp, true)
 	}
 	if rounds > int(timing.SlowSpell/time.Second) || m.Level() != Slow {
 		t.Errorf("it is at level %d after %d rounds", m.Level(), rounds)

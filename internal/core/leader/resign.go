@@ -34,7 +34,7 @@ func (l *Leader) ShouldResign() bool {
 	priority := l.election.Priority()
 	// A leader that only stands in is doing no harm, so it waits until the better holder has settled.
 	better := func(p *peers.Peer) bool {
-		return p.Greeting.Priority > priority && (priority < msg.Modest || p.Greeting.Lag != lag.Slow && m.Due(p.SettledAt()))
+		return p.Greeting.Priority > priority && (priority < msg.Modest || p.Greeting.Lag < lag.Slow && m.Due(p.SettledAt()))
 	}
 	// A hand-over can fail, as when the last entries are still on their way. The Body is served before the next.
 	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt) && (m.Condition.Leaving || l.rested())) {

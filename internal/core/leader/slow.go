@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// The lead and the work leave a slow host only for one that has time to spare, so nothing moves among
+// The lead and the work leave a slow host only for one that outpaces it, so nothing moves among
 // hosts that are all overloaded. Nothing moves back.
 
 // slowPatience differs from Body to Body, so that a host's Bodies leave it one by one, and only until it keeps up.
@@ -23,26 +23,28 @@ func (l *Leader) ownPartOf(span time.Duration) time.Duration {
 	return span * time.Duration(l.member.Self.Boot>>1%steps) / steps
 }
 
-// outpaced reports whether this member has long been slow, beside a holder that is prompt.
+// outpaced reports whether this member has long been slow, beside a holder that outpaces it.
 func (l *Leader) outpaced() bool {
-	m := l.member
-	prompt := func(p *peers.Peer) bool {
-		return p.Greeting.Lag == lag.Prompt && p.Greeting.Priority >= l.election.Priority() && !p.Flapping(m.Now)
+	m, level := l.member, l.member.Lag.Level()
+	better := func(p *peers.Peer) bool {
+		return p.Greeting.Lag.Outpaces(level) && p.Greeting.Priority >= l.election.Priority() && !p.Flapping(m.Now)
 	}
-	so := m.Lag.Level() == lag.Slow && l.hasSuccessor(prompt)
-	return l.slowSpell.Note(so, m.Now) >= l.slowPatience() && so
+	so := level >= lag.Slow && l.hasSuccessor(better)
+	return l.slowSpell.Note(so, level, m.Now) >= l.slowPatience() && so
 }
 
 // slow reports whether a member holds values up. The leader never counts, since all pass through it anyway.
 func (link *streamServer) slow() bool {
-	return link.Peer.Greeting.Lag == lag.Slow && link.member.Lag.Level() != lag.Slow
+	return link.Peer.Greeting.Lag > max(link.member.Lag.Level(), lag.Busy)
 }
 
-// pollSlow takes work off a member that has long been slow, beside a leader that is prompt.
+// pollSlow takes work off a member that has long been slow, beside a leader that outpaces it. All values pass through
+// the leader anyway, so a starved member's work is better off even with one that is slow.
 func (l *Leader) pollSlow() {
 	for _, link := range l.servers {
-		so := link.slow() && l.member.Lag.Level() == lag.Prompt
-		if link.slowSpell.Note(so, l.member.Now) < l.slowPatience() || !so || l.planDue != timing.Never {
+		level := link.Peer.Greeting.Lag
+		so := link.slow() && (level == lag.Starved || l.member.Lag.Level().Outpaces(level))
+		if link.slowSpell.Note(so, level, l.member.Now) < l.slowPatience() || !so || l.planDue != timing.Never {
 			continue
 		}
 		if link.slowSpell = (lag.Spell{}); l.wouldRelieve(func(from *streamServer) bool { return from == link }) {

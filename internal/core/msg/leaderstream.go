@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/screen"
@@ -190,8 +191,8 @@ type Condition struct {
 	Memory credit.Memory `json:"-"`
 	// CallBytes bounds the memory that one call of a component may build. Zero means no bound.
 	CallBytes int64 `json:"-"`
-	// Starved says that something other than its own work holds the host up.
-	Starved bool `json:"-"`
+	// Hunger says how much something other than its own work holds the host up.
+	Hunger lag.Hunger `json:"-"`
 	// Shared says that it has many busy Bodies, and Crowded that they all queue for a full machine or disk.
 	Shared  bool `json:"-"`
 	Crowded bool `json:"-"`

@@ -60,5 +60,12 @@ func (c *Crowd) Hold(at time.Duration, busy int64) time.Duration {
 // Longest reports whether the hold can grow no further.
 func (c *Crowd) Longest() bool { return c.hold == longestHold }
 
+// StayShared is for a starving host. Its Bodies get too few turns to count as busy, just when it most needs long waves.
+func (c *Crowd) StayShared(at time.Duration) {
+	if c.Shared(at) {
+		c.sharedUntil = at + sharedTime
+	}
+}
+
 // Shared reports whether Hold has lately been told of many busy Bodies.
 func (c *Crowd) Shared(at time.Duration) bool { return at < c.sharedUntil }

@@ -55,3 +55,17 @@ func TestOnlyAHostWhoseManyBodiesQueueHoldsValues(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvationKeepsAHostSharedButMakesNoneSo(t *testing.T) {
+	for busy, want := range map[int64]bool{1: false, 20: true} {
+		var c Crowd
+		c.Hold(0, busy)
+		for at := time.Second; at <= time.Minute; at += time.Second {
+			c.StayShared(at)
+			c.Hold(at, 0)
+		}
+		if c.Shared(time.Minute) != want {
+			t.Errorf("after %d busy Bodies, shared should be %v", busy, want)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -12,17 +13,25 @@ import (
 var slowStories = []story{
 	{"lead-leaves-slow-host", 0, 3, func(w *world) { w.leaveSlowHost(w.leader) }},
 	{"work-leaves-slow-host", 0, 3, func(w *world) { w.leaveSlowHost(w.busiestFollower) }},
-	{"all-hosts-slow", 0, 3, func(w *world) { w.stayPut(4*timing.SlowSpell, w.machines...) }},
-	{"brief-slow-host", 0, 3, func(w *world) { w.stayPut(timing.SlowSpell/2, w.leader()) }},
+	{"lead-leaves-starved-host", 0, 3, func(w *world) { w.leaveStarvedHost(w.leader) }},
+	{"work-leaves-starved-host", 0, 3, func(w *world) { w.leaveStarvedHost(w.busiestFollower) }},
+	{"all-hosts-slow", 0, 3, func(w *world) { w.stayPut(4*timing.SlowSpell, lag.HeldUp, w.machines...) }},
+	{"all-hosts-starved", 0, 3, func(w *world) { w.stayPut(4*timing.SlowSpell, lag.Starving, w.machines...) }},
+	{"brief-slow-host", 0, 3, func(w *world) { w.stayPut(timing.SlowSpell/2, lag.HeldUp, w.leader()) }},
+	{"brief-starved-host", 0, 3, func(w *world) { w.stayPut(timing.SlowSpell/timing.StarvedHaste, lag.Starving, w.leader()) }},
 	{"flapping-disk", 0, 3, (*world).flappingDisk},
 }
 
 // stutter holds a computer's loop up for most of the time, in spells too short to be taken for a loss.
-func (w *world) stutter(m *machine) heal {
+// If it is Fed, those stand for its own work.
+func (w *world) stutter(m *machine, hunger lag.Hunger) heal {
 	over := false
 	var hold func()
 	hold = func() {
 		spell := w.between(40*ms, 120*ms)
+		if hunger == lag.Fed {
+			spell /= 2
+		}
 		if l := m.hostLoop(); over {
 			return
 		} else if l.working {
@@ -35,10 +44,10 @@ func (w *world) stutter(m *machine) heal {
 	}
 	hold()
 	crowded := w.random.IntN(2) == 0
-	m.amend(func(c *msg.Condition) { c.Starved, c.Crowded = true, crowded })
+	m.amend(func(c *msg.Condition) { c.Hunger, c.Shared, c.Crowded = hunger, hunger != lag.HeldUp, crowded })
 	return func() {
 		over = true
-		m.amend(func(c *msg.Condition) { c.Starved, c.Crowded = false, false })
+		m.amend(func(c *msg.Condition) { c.Hunger, c.Shared, c.Crowded = lag.Fed, false, false })
 	}
 }
 
@@ -64,12 +73,26 @@ func (w *world) busiestFollower() *machine {
 	return slices.MaxFunc(without(w.holders(), w.leader()), func(a, b *machine) int { return len(w.workOn(a)) - len(w.workOn(b)) })
 }
 
-// leaveSlowHost requires that a slow host loses the lead and all work that can run elsewhere, in one plan and for good.
 func (w *world) leaveSlowHost(choose func() *machine) {
 	defer w.keepBusy()()
-	slow, epoch := choose(), w.newest.Plan.Epoch
-	mend := w.stutter(slow)
-	w.wait(3 * timing.SlowSpell)
+	w.requireLeaving(choose(), lag.HeldUp, 3*timing.SlowSpell)
+}
+
+// leaveStarvedHost keeps all the others busy, as in a fleet.
+func (w *world) leaveStarvedHost(choose func() *machine) {
+	defer w.keepBusy()()
+	starved := choose()
+	for _, m := range without(w.members(), starved) {
+		defer w.stutter(m, lag.Fed)()
+	}
+	w.wait(3 * time.Second)
+	w.requireLeaving(starved, lag.Starving, timing.SlowSpell)
+}
+
+// requireLeaving requires that a slow host loses the lead and all work that can run elsewhere, in one plan and for good.
+func (w *world) requireLeaving(slow *machine, hunger lag.Hunger, within time.Duration) {
+	epoch, mend := w.newest.Plan.Epoch, w.stutter(slow, hunger)
+	w.wait(within)
 	movable := slices.ContainsFunc(w.workOn(slow), func(c int) bool {
 		needs := slow.process.member.Program().Components[c].Needs
 		return slices.ContainsFunc(without(w.members(), slow), func(m *machine) bool {
@@ -86,16 +109,16 @@ func (w *world) leaveSlowHost(choose func() *machine) {
 }
 
 // stayPut requires that slowness costs no plan where a move would gain nothing.
-func (w *world) stayPut(length time.Duration, slow ...*machine) {
+func (w *world) stayPut(length time.Duration, hunger lag.Hunger, slow ...*machine) {
 	defer w.keepBusy()()
-	w.requireNoPlanWhileSlow(length, slow...)
+	w.requireNoPlanWhileSlow(length, hunger, slow...)
 }
 
-func (w *world) requireNoPlanWhileSlow(length time.Duration, slow ...*machine) {
+func (w *world) requireNoPlanWhileSlow(length time.Duration, hunger lag.Hunger, slow ...*machine) {
 	epoch := w.newest.Plan.Epoch
 	var mends []heal
 	for _, m := range slow {
-		mends = append(mends, w.stutter(m))
+		mends = append(mends, w.stutter(m, hunger))
 	}
 	w.wait(length)
 	all(mends...)()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -84,7 +85,7 @@ func TestHostsThatAreAllSlowKeepTheirLeaderUnderAnyLoad(t *testing.T) {
 	play := scripted(3, (*world).widenWindows, func(w *world) {
 		for rate := 20; rate < 150; rate += rate / 4 {
 			end := w.surge(rate)
-			w.requireNoPlanWhileSlow(3*timing.SlowSpell, w.machines...)
+			w.requireNoPlanWhileSlow(3*timing.SlowSpell, lag.HeldUp, w.machines...)
 			all(end, w.unload)()
 		}
 	})
