@@ -19,14 +19,11 @@ func (h *hunger) review(worked, cpu time.Duration) lag.Hunger {
 	const leastWork = surveyEvery / 50 // less says nothing
 	wanted, had := worked-h.worked, cpu-h.cpu
 	h.worked, h.cpu = worked, cpu
-	grade := func(wanted time.Duration) lag.Hunger {
-		switch {
-		case wanted < leastWork || had >= wanted:
-			return lag.Fed
-		case 2*had >= wanted:
-			return lag.HeldUp
+	grade := func(wanted time.Duration) (level lag.Hunger) {
+		for wanted >= leastWork && level < lag.MostHunger && had<<level < wanted {
+			level++
 		}
-		return lag.Starving
+		return level
 	}
 	h.level = min(max(h.level, grade(wanted)), grade(wanted+wanted/8)) // so that it does not flicker
 	return h.level

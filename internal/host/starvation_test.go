@@ -16,6 +16,7 @@ func TestOnlyAHostThatIsHeldUpIsStarved(t *testing.T) {
 	}{
 		{8000, 9000, lag.Fed}, {10, 1, lag.Fed}, {1000, 600, lag.HeldUp}, {1000, 1050, lag.HeldUp}, {1000, 1200, lag.Fed}, {1000, 1050, lag.Fed},
 		{1000, 450, lag.Starving}, {1000, 550, lag.Starving}, {1000, 600, lag.HeldUp}, {1000, 550, lag.HeldUp},
+		{1000, 200, lag.Starving + 1}, {1000, 0, lag.MostHunger},
 	} {
 		worked, cpu = worked+survey.worked*time.Millisecond, cpu+survey.cpu*time.Millisecond
 		if got := h.review(worked, cpu); got != survey.want {

@@ -69,7 +69,7 @@ func (h *Host) crowded(hunger lag.Hunger) (shared, crowded bool) {
 	h.waves.Lock()
 	defer h.waves.Unlock()
 	at := now()
-	if hunger == lag.Starving {
+	if hunger >= lag.Starving {
 		h.waves.StayShared(at)
 	}
 	hold := h.waves.Hold(at, h.busy.Load())

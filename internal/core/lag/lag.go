@@ -5,6 +5,7 @@
 package lag
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -14,30 +15,38 @@ import (
 // Level is how a member's host keeps up. It is coarse and sticky, since each change is announced.
 type Level int
 
-// The levels. A member with little to do is Prompt. One whose host only has too much to do is
-// no worse than Busy: its work would make any other host as late. One whose host is Starving is a level worse than its wait says.
+// The levels. A member with little to do is Prompt. One whose host only has too much to do is no worse than Busy: its
+// work would make any other host as late. Each step of Hunger past HeldUp adds a level, so there are worse ones than Slow.
 const (
 	Prompt Level = iota
 	Busy
 	Slow
-	Starved
 )
 
-// StarvedVersion is the first in which a member can be Starved.
-const StarvedVersion version.Number = 6
+// HungerVersion is the first in which Hunger adds to a Level.
+const HungerVersion version.Number = 6
 
-// Outpaces reports whether work would be much better off at this level than at another.
-// The step between them keeps it from going to and fro.
-func (l Level) Outpaces(other Level) bool { return l+1 < other }
+// Pull is how strongly work is drawn to this level from another. A single step draws nothing, so that work does not go to and fro.
+func (l Level) Pull(from Level) int {
+	switch {
+	case from-l > 2:
+		return timing.StarvedHaste
+	case from-l == 2:
+		return 1
+	}
+	return 0
+}
 
 // Hunger is how much something other than its own work holds a host up.
 type Hunger int
 
-// A host is HeldUp if it waits for a core at all, as most do on a busy machine, and Starving if it waits for longer than it runs.
+// A host is HeldUp if it waits for a core at all, as most do on a busy machine, and Starving if its work takes
+// twice its time on the processor. Each further step doubles that.
 const (
 	Fed Hunger = iota
 	HeldUp
 	Starving
+	MostHunger = Starving + 3
 )
 
 const (
@@ -103,7 +112,7 @@ func (m *Meter) Poll(round *timing.Round, hunger Hunger, shared bool) {
 	}
 	if m.due == 0 && m.samples > 0 {
 		m.spacing = (m.spacing + timing.LagInterval*618/1000) % timing.LagInterval // the golden ratio
-		if m.due = round.Now + timing.LagInterval/2 + m.spacing; shared && hunger != Starving {
+		if m.due = round.Now + timing.LagInterval/2 + m.spacing; shared && hunger < Starving {
 			m.due += sharedRest
 		}
 		round.WakeAt(m.due)
@@ -132,12 +141,7 @@ func (m *Meter) Mean() time.Duration { return m.mean }
 func (m *Meter) Measures() bool { return m.samples > 0 }
 
 // Level is as measured.
-func (m *Meter) Level() Level {
-	if m.hunger == Starving {
-		return m.level + 1
-	}
-	return m.level
-}
+func (m *Meter) Level() Level { return m.level + Level(max(m.hunger-HeldUp, 0)) }
 
 // Yield notes that the member gives up the lead for being Slow.
 func (m *Meter) Yield(now time.Duration) { m.slowUntil = now + timing.SlowMemory }
@@ -158,17 +162,12 @@ func (m *Meter) Announced(now time.Duration) Level {
 	return m.Level()
 }
 
-// Spell adds up the time for which something is so, less the time for which it is not. Its zero value is ready.
+// Spell adds up the time for which work is pulled away, by the strength of that, less the time for which it is not. Its zero value is ready.
 type Spell struct{ sum, at time.Duration }
 
-// Note takes whether it has been so since the last call, and at what level, and returns the sum.
-func (s *Spell) Note(so bool, level Level, now time.Duration) time.Duration {
+// Note takes the Pull since the last call, and returns the sum.
+func (s *Spell) Note(pull int, now time.Duration) time.Duration {
 	elapsed := min(now-s.at, 2*timing.LagInterval) // nobody looked for longer
-	if s.at = now; !so {
-		elapsed = -elapsed
-	} else if level == Starved {
-		elapsed *= timing.StarvedHaste
-	}
-	s.sum = max(s.sum+elapsed, 0)
+	s.sum, s.at = max(s.sum+elapsed*time.Duration(cmp.Or(pull, -1)), 0), now
 	return s.sum
 }

@@ -50,13 +50,26 @@ func TestAHostThatIsNotStarvedIsOnlyBusy(t *testing.T) {
 }
 
 func TestAStarvingHostIsALevelWorse(t *testing.T) {
-	for late, want := range map[time.Duration]Level{0: Busy, timing.SlowLag - time.Millisecond: Slow, 2 * timing.SlowLag: Starved} {
+	for late, want := range map[time.Duration]Level{0: Busy, timing.SlowLag - time.Millisecond: Slow, 2 * timing.SlowLag: Slow + 1} {
 		h := &host{hunger: Starving}
 		if h.run(timing.SlowSpell, late, flowBytes); h.Level() != want {
 			t.Errorf("rounds that are %v late give level %d, not %d", late, h.Level(), want)
 		}
 		if h.Yield(h.round.Now); h.Announced(h.round.Now) != max(want, Slow) {
 			t.Errorf("having yielded at level %d, it announces %d", want, h.Announced(h.round.Now))
+		}
+	}
+}
+
+func TestWorkLeavesOnlyForAMuchBetterLevelAndSoonerForAFarBetterOne(t *testing.T) {
+	for from, want := range []time.Duration{0, 0, 0, time.Second, timing.StarvedHaste * time.Second, timing.StarvedHaste * time.Second} {
+		var s Spell
+		var sum time.Duration
+		for at := time.Duration(0); at <= time.Second; at += timing.LagInterval {
+			sum = s.Note(Busy.Pull(Level(from)), at)
+		}
+		if sum != want {
+			t.Errorf("a second at level %d counts as %v, not %v", from, sum, want)
 		}
 	}
 }

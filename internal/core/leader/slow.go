@@ -9,8 +9,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// The lead and the work leave a slow host only for one that outpaces it, so nothing moves among
-// hosts that are all overloaded. Nothing moves back.
+// The lead and the work leave a slow host only for one that is much better off, so nothing moves among
+// hosts that are all alike. Nothing moves back.
 
 // slowPatience differs from Body to Body, so that a host's Bodies leave it one by one, and only until it keeps up.
 func (l *Leader) slowPatience() time.Duration {
@@ -23,14 +23,16 @@ func (l *Leader) ownPartOf(span time.Duration) time.Duration {
 	return span * time.Duration(l.member.Self.Boot>>1%steps) / steps
 }
 
-// outpaced reports whether this member has long been slow, beside a holder that outpaces it.
+// outpaced reports whether this member has long been slow, beside a holder that is much better off.
 func (l *Leader) outpaced() bool {
-	m, level := l.member, l.member.Lag.Level()
-	better := func(p *peers.Peer) bool {
-		return p.Greeting.Lag.Outpaces(level) && p.Greeting.Priority >= l.election.Priority() && !p.Flapping(m.Now)
+	m, pull := l.member, 0
+	for _, p := range l.peers.All {
+		if its := p.Greeting.Lag.Pull(m.Lag.Level()); its > pull && p.Greeting.Priority >= l.election.Priority() && !p.Flapping(m.Now) &&
+			l.hasSuccessor(func(holder *peers.Peer) bool { return holder == p }) {
+			pull = its
+		}
 	}
-	so := level >= lag.Slow && l.hasSuccessor(better)
-	return l.slowSpell.Note(so, level, m.Now) >= l.slowPatience() && so
+	return l.slowSpell.Note(pull, m.Now) >= l.slowPatience() && pull > 0
 }
 
 // slow reports whether a member holds values up. The leader never counts, since all pass through it anyway.
@@ -38,13 +40,14 @@ func (link *streamServer) slow() bool {
 	return link.Peer.Greeting.Lag > max(link.member.Lag.Level(), lag.Busy)
 }
 
-// pollSlow takes work off a member that has long been slow, beside a leader that outpaces it. All values pass through
-// the leader anyway, so a starved member's work is better off even with one that is slow.
+// pollSlow takes work off a member that has long been slow, beside a leader that is much better off.
 func (l *Leader) pollSlow() {
 	for _, link := range l.servers {
-		level := link.Peer.Greeting.Lag
-		so := link.slow() && (level == lag.Starved || l.member.Lag.Level().Outpaces(level))
-		if link.slowSpell.Note(so, level, l.member.Now) < l.slowPatience() || !so || l.planDue != timing.Never {
+		pull := 0
+		if link.slow() {
+			pull = l.member.Lag.Level().Pull(link.Peer.Greeting.Lag)
+		}
+		if link.slowSpell.Note(pull, l.member.Now) < l.slowPatience() || pull == 0 || l.planDue != timing.Never {
 			continue
 		}
 		if link.slowSpell = (lag.Spell{}); l.wouldRelieve(func(from *streamServer) bool { return from == link }) {

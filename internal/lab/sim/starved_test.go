@@ -11,6 +11,6 @@ import (
 func TestNoMemberIsStarvedBeforeTheVersionRises(t *testing.T) {
 	t.Parallel()
 	requireSeeds(t, 2, scripted(3, func(w *world) { w.widenWindows(); w.foundedOld = true }, func(w *world) {
-		w.stayPut(timing.SlowSpell*3/4, lag.Starving, w.leader())
+		w.stayPut(timing.SlowSpell*3/4, lag.MostHunger, w.leader())
 	}))
 }

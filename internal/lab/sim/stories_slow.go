@@ -16,9 +16,9 @@ var slowStories = []story{
 	{"lead-leaves-starved-host", 0, 3, func(w *world) { w.leaveStarvedHost(w.leader) }},
 	{"work-leaves-starved-host", 0, 3, func(w *world) { w.leaveStarvedHost(w.busiestFollower) }},
 	{"all-hosts-slow", 0, 3, func(w *world) { w.stayPut(4*timing.SlowSpell, lag.HeldUp, w.machines...) }},
-	{"all-hosts-starved", 0, 3, func(w *world) { w.stayPut(4*timing.SlowSpell, lag.Starving, w.machines...) }},
+	{"all-hosts-starved", 0, 3, func(w *world) { w.stayPut(4*timing.SlowSpell, lag.MostHunger, w.machines...) }},
 	{"brief-slow-host", 0, 3, func(w *world) { w.stayPut(timing.SlowSpell/2, lag.HeldUp, w.leader()) }},
-	{"brief-starved-host", 0, 3, func(w *world) { w.stayPut(timing.SlowSpell/timing.StarvedHaste, lag.Starving, w.leader()) }},
+	{"brief-starved-host", 0, 3, func(w *world) { w.stayPut(2*time.Second, lag.MostHunger, w.leader()) }}, // one survey of a host
 	{"flapping-disk", 0, 3, (*world).flappingDisk},
 }
 
@@ -86,7 +86,7 @@ func (w *world) leaveStarvedHost(choose func() *machine) {
 		defer w.stutter(m, lag.Fed)()
 	}
 	w.wait(3 * time.Second)
-	w.requireLeaving(starved, lag.Starving, timing.SlowSpell)
+	w.requireLeaving(starved, lag.MostHunger, timing.SlowSpell)
 }
 
 // requireLeaving requires that a slow host loses the lead and all work that can run elsewhere, in one plan and for good.
