@@ -16,11 +16,13 @@ import (
 type Level int
 
 // The levels. A member with little to do is Prompt. One whose host only has too much to do is no worse than Busy: its
-// work would make any other host as late. Each step of Hunger past HeldUp adds a level, so there are worse ones than Slow.
+// work would make any other host as late. Each step of Hunger past HeldUp adds a level.
 const (
 	Prompt Level = iota
 	Busy
 	Slow
+	// Starved is beyond what hosts do to each other when they overload one machine, which moving their work does not mend.
+	Starved = Slow + 3
 )
 
 // HungerVersion is the first in which Hunger adds to a Level.
@@ -29,9 +31,9 @@ const HungerVersion version.Number = 6
 // Pull is how strongly work is drawn to this level from another. A single step draws nothing, so that work does not go to and fro.
 func (l Level) Pull(from Level) int {
 	switch {
-	case from-l > 2:
+	case from >= Starved && from-l > 2:
 		return timing.StarvedHaste
-	case from-l == 2:
+	case from-l >= 2:
 		return 1
 	}
 	return 0

@@ -61,8 +61,8 @@ func TestAStarvingHostIsALevelWorse(t *testing.T) {
 	}
 }
 
-func TestWorkLeavesOnlyForAMuchBetterLevelAndSoonerForAFarBetterOne(t *testing.T) {
-	for from, want := range []time.Duration{0, 0, 0, time.Second, timing.StarvedHaste * time.Second, timing.StarvedHaste * time.Second} {
+func TestWorkLeavesOnlyForAMuchBetterLevelAndSoonerIfItIsStarved(t *testing.T) {
+	for from, want := range []time.Duration{0, 0, 0, time.Second, time.Second, timing.StarvedHaste * time.Second} {
 		var s Spell
 		var sum time.Duration
 		for at := time.Duration(0); at <= time.Second; at += timing.LagInterval {

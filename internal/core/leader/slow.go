@@ -37,16 +37,14 @@ func (l *Leader) outpaced() bool {
 
 // slow reports whether a member holds values up. The leader never counts, since all pass through it anyway.
 func (link *streamServer) slow() bool {
-	return link.Peer.Greeting.Lag > max(link.member.Lag.Level(), lag.Busy)
+	own, its := link.member.Lag.Level(), link.Peer.Greeting.Lag
+	return its >= lag.Slow && own < lag.Slow || own.Pull(its) > 0
 }
 
 // pollSlow takes work off a member that has long been slow, beside a leader that is much better off.
 func (l *Leader) pollSlow() {
 	for _, link := range l.servers {
-		pull := 0
-		if link.slow() {
-			pull = l.member.Lag.Level().Pull(link.Peer.Greeting.Lag)
-		}
+		pull := l.member.Lag.Level().Pull(link.Peer.Greeting.Lag)
 		if link.slowSpell.Note(pull, l.member.Now) < l.slowPatience() || pull == 0 || l.planDue != timing.Never {
 			continue
 		}

@@ -12,7 +12,7 @@ const (
 	// SlowSpell outlasts the burst in which hosts return or copy their state. The lead and work leave a
 	// slow host or disk no sooner, since a move costs a plan.
 	SlowSpell = 10 * time.Second
-	// Time on a host that is far worse off than another counts StarvedHaste times toward that.
+	// Time on a starved host counts StarvedHaste times toward that.
 	StarvedHaste = 4
 	// A member that gave up the lead for being slow, or whose disk keeps stalling, counts as slow for SlowMemory, or the load would send it back.
 	SlowMemory = 5 * time.Minute
