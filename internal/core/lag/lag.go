@@ -142,8 +142,14 @@ func (m *Meter) Mean() time.Duration { return m.mean }
 // Measures reports whether the member has enough to do for its Mean to be taken.
 func (m *Meter) Measures() bool { return m.samples > 0 }
 
-// Level is as measured.
-func (m *Meter) Level() Level { return m.level + Level(max(m.hunger-HeldUp, 0)) }
+// Level is as measured. The hungriest hosts do not wait for their alarms, which take seconds to tell.
+func (m *Meter) Level() Level {
+	worse := Level(max(m.hunger-HeldUp, 0))
+	if Slow+worse >= Starved {
+		return Slow + worse
+	}
+	return m.level + worse
+}
 
 // Yield notes that the member gives up the lead for being Slow.
 func (m *Meter) Yield(now time.Duration) { m.slowUntil = now + timing.SlowMemory }

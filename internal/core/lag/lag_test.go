@@ -61,6 +61,15 @@ func TestAStarvingHostIsALevelWorse(t *testing.T) {
 	}
 }
 
+func TestTheHungriestHostsAreStarvedBeforeAnyAlarm(t *testing.T) {
+	for hunger := Fed; hunger <= MostHunger; hunger++ {
+		var m Meter
+		if m.Poll(new(timing.Round), hunger, true); (m.Level() >= Starved) != (hunger >= MostHunger-1) {
+			t.Errorf("hunger %d gives level %d", hunger, m.Level())
+		}
+	}
+}
+
 func TestWorkLeavesOnlyForAMuchBetterLevelAndSoonerIfItIsStarved(t *testing.T) {
 	for from, want := range []time.Duration{0, 0, 0, time.Second, time.Second, timing.StarvedHaste * time.Second} {
 		var s Spell
