@@ -153,6 +153,7 @@ today's are in [performance](../docs/performance.md).
 | [Spent values](spent-values.md) | An entry leaves out the values that it consumes itself. |
 | [A crowded loop](crowded-loop.md) | On a full machine, a host keeps its rounds on one thread. |
 | [Where the time goes](where-the-time-goes.md) | The whole fleet, by phase and by machine. A tenth of the machines starve, and the Bodies on the others wait for them. |
+| [Starved hosts](starved-hosts.md) | A shared host announces its wait for a core, and its Bodies leave for any that is much better off. |
 | [Bodies that ended owing values](stuck-bodies.md) | What became of them, where a replacement's time goes, and the release beside today's build on a starved machine. |
 | [A fleet on one machine](fleet-disk.md) | The disk limits it before the processor does. Runs at 15, 18 and 24 Bodies a core, and what compression could save. |
 | [A cheaper input](fleet-cost.md) | A wave takes one step on each host and fewer rounds, and its memory is asked for ahead. How dense a machine may be. |

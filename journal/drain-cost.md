@@ -103,6 +103,23 @@ One there at 1,200 s had 17, and 25 late replacements. Every output resumed with
 CI's fleets also ran in those three rounds, without `--skip-held`. The storm passed each time. The churn passed with the seeds 77121, 77122 and 88232, and had one or two late recoveries with 88231, 77123 and 88233, the last two in the slow round.
 Seed 88231 did the same again, in the same Body, and passed with the flag, so that is [the known wait](bugs/other-sources-wait-at-a-meeting.md). Those two runs first shared five cores with each other and with the long sleep, and then had 9 and 5 violations.
 
+## Profiled again
+
+One more return after 120 s was profiled, at about `ee0f37f8`, on four cores of a busy VM. It had no late recovery, the slowest new value took 4.85 s, and healthy Bodies left 6.7% unserved.
+The cores were full for 4.5 s, and spent 9.6 core-seconds more than before the wake.
+
+| Part | Core-seconds |
+|---|---|
+| The replaced holder's new host, which compiles programs and takes copies | 1.6 |
+| The lab checks | 1.5 |
+| The client decodes | 1.4 |
+| Leaders read the store | 1.0 |
+| The client reads and decrypts | 0.8 |
+| Sessions encrypt and write | 0.6 |
+| All else | 2.7 |
+
+No part is over a sixth, and two fifths are the readers' own. We found no work whose removal would buy a second, so nothing was changed.
+
 ## What is left
 
 - A new holder is sent a whole backlog, even one that is being read out. Copies wait 6 s for a drain, which a long one outlasts.

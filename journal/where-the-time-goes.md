@@ -47,7 +47,7 @@ In the calm each of the ninety sent 135 MB/s and wrote 116 MB/s, at 0.3 ms a wri
 | Fourth | 36 | 10 | 43; 56 |
 
 The churn's figures are by its own quarters. The first row matters most: machines with time to spare left an eighth of their inputs unserved. We infer that they waited for others, since a Body has five members on average, and so about four in ten have one on the worst tenth.
-A commit needs only a majority, but a component or a leader on a starved host holds up its whole Body. In the calm's 14 s, 728 plans followed an election and only 234 moved work off a slow host. Which member each Body waited for was not recorded.
+A commit needs only a majority, but a component or a leader on a starved host holds up its whole Body. In the calm's 14 s, 728 plans followed an election and only 234 moved work off a slow host. Which member each Body waited for was not recorded. [The logs later showed](starved-hosts.md) that those elections were mostly the lead leaving slow hosts.
 
 ## What was missing at the end
 
