@@ -188,6 +188,39 @@ A third tester (a model) compared the manual's promises with what the outside ch
 
 The first runs found two wrong answers, both of them old: [a delivery that outlives its expiry](bugs/decided-delivery-outlives-expiry.md), and [an action that outlives its host's own link](bugs/action-outlives-cut.md#without-a-route).
 Both showed only because the check goes by what a device gets and when, where the project's tests ask the Body.
+Both are fixed. A script that followed up the first showed [a third](bugs/decided-delivery-outlives-expiry.md#behind-the-subscribers-link), which no run can show, since the runs cut only the hosts' links.
+
+The new rules caught 11 faults that were planted in records. Still unjudged are access rules, sleepers, wrong clocks, `bodyline upgrade`, a crash of an outside broker, and real browsers.
+
+### Results at `69d80828` and `3137aff8`
+
+All of this ran on three cores that other tests shared. The 28 runs had 490 faults, 3.0 million saved values and 365,000 acknowledged MQTT messages. None lost, repeated or reordered a saved value.
+Three of them took a Body of `3b4e5495` forward, back and forward again under load, and passed. **At `69d80828`, 18 of 22 runs passed** (seeds 9101 to 9122), and at `3137aff8` six of six. These are the other four:
+
+| Seed | What it showed | Outcome |
+|---|---|---|
+| 9101 | No recovery for 5.2 s | The checker was wrong. Two holders had rebooted and waited for the third, which promise 4 leaves out. It now allows that only if it had rebooted a host and `status` names the wait. |
+| 9108 | An at-most-once action was over 5 s behind, four times | A true miss, on cores that were 99% busy. It is [a known issue](bugs/crowded-hosts.md). |
+| 9113, 9118 | One action came a second late, after a cut of under a second | Promise 1 allows that, and it fits [a wait for ARP](bugs/action-outlives-cut.md#without-a-route). The checker now allows one such action within 2.3 s of a pulled cable, and its power cuts empty that queue. |
+| 9118 | A publish came twice, and a report was false | The checker was wrong. Mosquitto had repeated the message after its restart, and had been paused for as long as the report said. |
+
+With cgroups of 160 MiB, five of seven hosts reached the cap, and none was killed.
+
+**Folders and backups of formats 1 to 5 opened whole** at `7e20e526`. Each release's own program made three folders and a backup, with keyed and large state, a half-full window, running timers, half-read outputs, failed values, a named sender, and values and actions that waited for a host.
+From format 4 they also had a history, a retained message and a session's queue. Format 4 went both directly and by way of `3b4e5495`. Every output matched what the program gives on all the values, and no timer was early.
+
+**Of 316 scripts that each once showed a bug, none showed a new one.** They ran twice, nine or ten at a time, and 281 and 279 were right. These are the others:
+
+| Scripts | Why they are not right | Where it stands |
+|---|---|---|
+| 4 | Laptops that take the majority, the wait after a reboot, a paused host's late action, and format 1's keys for ties | The known issues, the promises and the changelog have them. |
+| 13 | A later join at a private address needs `--members-at`. | They are right with it. `TestASessionForAnotherBodyDoesNotKeepASleeperFromTheNewcomer` is new, and the others had tests. |
+| 5 | They lack `--holders`, `--without` or `allow unconfined`, or look for a report that has moved to `errors`. | They are right once they follow the changelog. |
+| 3 | A deploy now asks, or `vouch` refuses a copy. | `TestADeployAsksOnlyAboutWaitingActionsThatItWouldRefuse`, `TestOnlyAnEditBetweenOverlappingTopicsListsAGap` and `TestACopySavesNothingThatItsOriginalCouldLose` |
+| 7 | They were outdated before. | [The table above](#results-at-3b9212d0) names their tests. |
+| 3, and then 5 | They ran out of time, or missed their moment, on the full cores. | Each was right when it had those cores to itself, or shared them with one other. |
+
+Two known issues had no marked test for a part of what they say, and now have one.
 
 ## Eased checks that were put back
 
