@@ -530,7 +530,7 @@ NATS's peak was under half of what it has been, and why was not traced. The need
 ### With the VM full
 
 This and the next section have [three small changes](misses.md#what-was-gained), on `38806edc` here and on `d51a3a60` there. *Before* is without them.
-Up to eight benchmarks ran at once. **Today's build always went first, while the VM was busiest,** which spoils the first six rows. They were taken again, and the others are the published ones.
+Up to eight benchmarks ran at once. **Today's build always went first, while the VM was busiest,** which spoils the first six rows. They were taken again.
 
 | Figure | Now | Before | `3b4e5495` |
 |---|---|---|---|
@@ -588,3 +588,25 @@ The last five rows and the peers' highest rates shared the disk with each other,
 **A host has 2 MiB more than in the release, with a program file that is 3 MB larger, and three rows are plainly worse.** The flood's did not hold up: eight more turns on another machine had medians of 12 and 10 ms, against 10 and 21.
 The idle reader's two slow losses were not traced; `64583b14` had one of 285 ms.
 The CPU on two cores is real. Two more pairs that ran at once gave 146 against 141 µs, and 146 against 142. The profiles differ a little everywhere, and most in the leader's feeds and in polls that each round makes. No one cause was found.
+
+### Once more, at `4dede860`
+
+The store had changed since, so these rows were taken again. They are the published ones, except for the recoveries, of which the first VM had more.
+
+| Figure | Now | `3b4e5495` |
+|---|---|---|
+| Cards: p99, ms | 79; 83; 91 | |
+| The leader's stall; the worse follower's, ms | 82, 93, 78; 93, 92, 62 | |
+| Refilling 128 MiB; 1 GiB, s | 6.1, 6.1, 5.9; 24.6, 24.3 | |
+| House: p99, ms; CPU, µs; MiB | 20, 11, 16; 230, 215, 232; 75, 70, 77 | 26, 17, 18; 237, 225, 235; 99, 69, 72 |
+| Highest rate | 25,000; 18,750; 25,000 | 21,250; 20,000; 23,750 |
+| 1,400 components: p99, ms; MiB | 24, 30, 18; 106, 110, 108 | 61, 34, 47; 308, 320, 367 |
+| Two cores: p99, ms | 5.5; 4.2; 6.6; 4.4; 5.9 | 4.2; 5.2; 4.9; 5.8; 3.9 |
+| Two cores: CPU, µs | 129; 133; 134; 121; 127 | 126; 128; 128; 125; 112 |
+| Devices at 100 a second: p99, ms; CPU, µs | 3.1, 2.6, 2.5; 1397, 1519, 1553 | 2.8, 2.2, 2.8; 1466, 1293, 1314 |
+| At 1,000 | 3.9, 3.7, 2.9; 722, 751, 744 | 3.2, 2.8, 2.8; 747, 730, 718 |
+| At 5,000 | 5.3, 5.1, 5.8; 184, 178, 178 | 5.6, 4.9, 4.9; 191, 182, 180 |
+| Killed, ms | 72 80 60 53 56 24 34 33 70 66 89 44 | |
+| Silent, ms | 67 57 89 47 47 59 55 56 59 41 94 46 | |
+
+The devices' p99 at 1,000 a second was worse than the release's in all three pairs, and their CPU at 100 in two. On the first VM, each had been worse in one pair of three. Neither was traced.

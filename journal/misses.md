@@ -73,7 +73,7 @@ Without all three the pause would still be about 75 ms. To reach 50, the verdict
 The p99 on cards is three syncs, where the floor is two. By reading, the third is `eraseMark`: after the first frame of a new file of the log, the store erases the old file's end mark, and syncs that before it answers.
 The holders write the same entries, so they probably turn their files together. The two syncs could overlap, but one card would do them in turn, so the gain would be mostly the lab's. It was left.
 
-Nine runs on a machine with cores of their own had a p99 of 83 to 100 ms. Sixteen on a machine with a load average near 80 had 81 to 106, and then **137 and 172**. The 680 ms of [an earlier run](house.md#every-run) did not recur, and is still unexplained.
+Twelve runs with cores of their own had a p99 of 79 to 100 ms. Sixteen on a machine with a load average near 80 had 81 to 106, and then **137 and 172**. The 680 ms of [an earlier run](house.md#every-run) did not recur, and is still unexplained.
 
 ## Devices and one Body
 
