@@ -200,7 +200,7 @@ Three of them took a Body of `3b4e5495` forward, back and forward again under lo
 | Seed | What it showed | Outcome |
 |---|---|---|
 | 9101 | No recovery for 5.2 s | The checker was wrong. Two holders had rebooted and waited for the third, which promise 4 leaves out. It now allows that only if it had rebooted a host and `status` names the wait. |
-| 9108 | An at-most-once action was over 5 s behind, four times | A true miss, on cores that were 99% busy. It is [a known issue](bugs/crowded-hosts.md). |
+| 9108 | An at-most-once action was 5.3 to 8.6 s behind, four times | A true miss, on cores that were at least 97% busy. It is [a known issue](bugs/crowded-hosts.md). |
 | 9113, 9118 | One action came a second late, after a cut of under a second | Promise 1 allows that, and it fits [a wait for ARP](bugs/action-outlives-cut.md#without-a-route). The checker now allows one such action within 2.3 s of a pulled cable, and its power cuts empty that queue. |
 | 9118 | A publish came twice, and a report was false | The checker was wrong. Mosquitto had repeated the message after its restart, and had been paused for as long as the report said. |
 
