@@ -7,6 +7,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -16,7 +17,14 @@ func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "panel.hcl", "input \"in\" { type = string }\nmqtt_out \"panel\" {\n from = in\n topic = \"panel\"\n needs = [\"display\"]\n}"))
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "panel.hcl", `input "in" { type = string }
+		mqtt_out "panel" {
+		  from  = in
+		  topic = "panel"
+		  needs = ["display"]
+		}
+		input "ballast" { type = string }
+		output "unread" { from = ballast }`))
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
 	panels := make([]*WireClient, 4)
 	for i := range panels {
@@ -32,7 +40,12 @@ func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
 		fmt.Fprintf(&lines, "%q\n", payload(n))
 	}
 	Expect(t, 0, "saved", lines.String(), "send", "in", "--dir", h.Dir)
+	// The Body must be full first. The broker works ahead of the commit, and could publish all before that is measured.
+	Expect(t, 0, "saved", strings.Repeat(fmt.Sprintf("%q\n", payload(0)), count/2), "send", "ballast", "--dir", h.Dir)
 	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	Await(t, h.Dir, "a full Body", func(s bodyline.Status) bool {
+		return strings.Contains(fmt.Sprint(s.Troubles), "the Body is at its limit")
+	})
 	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
 	Expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
 	for i := range panels {
