@@ -1,6 +1,6 @@
 # A message enters two inputs in another order once it has waited
 
-This is open, and `3b4e5495` has it too.
+`3b4e5495` has it too.
 
 **Found by** an independent tester (a model), who sent the same payloads to two builds through a kill of the leader, and compared every output. Those behind a comparison of two inputs differed from run to run.
 
@@ -15,6 +15,7 @@ With `z/hall` in both inputs, all 3,400 were judged by the same message. Nothing
 
 **Cause.** A message that enters at once goes to its inputs in the order in which `route` meets their filters in the tree. From their queues, `feedInOrder` breaks the tie by the order of the lineup, or by which input last had a turn.
 
-**A fix** must give both one order, such as the program's. That changes which reading some deployed gates see, so it belongs to a version.
+**Fix.** From version 6 both ways go by the program's order, which its author can see and change. That changes which reading some deployed gates see, so the changelog has the step.
+The other option was to give waiting messages the tree's order, which would have changed no live result. But nobody can read that order off a program, and it would take another walk of the tree for each message that has waited.
 
-**Test.** `TestAMessageEntersTwoInputsInOneOrderWhetherOrNotItHasWaited` is marked to fail.
+**Test.** `TestAMessageEntersTwoInputsInOneOrderWhetherOrNotItHasWaited` failed before. In the tester's script, all 3,400 values are now judged by the same message, with either pair of filters.

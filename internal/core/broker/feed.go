@@ -39,11 +39,15 @@ func (b *Broker) feedInputs() {
 }
 
 func (b *Broker) feedInOrder(l *lineup) {
-	next := turns[uint64]{compare: cmp.Compare[uint64]}
+	type place struct {
+		message uint64
+		input   int
+	}
+	next := turns[place]{compare: func(x, y place) int { return cmp.Or(cmp.Compare(x.message, y.message), cmp.Compare(x.input, y.input)) }}
 	line := func(s *session) {
 		if b.mayAdvance(s) {
 			it, _ := s.waiting.front()
-			next.add(s.turnOf(&it), s)
+			next.add(place{s.turnOf(&it), b.copyRank(s)}, s)
 		}
 	}
 	for _, s := range l.inputs {
@@ -58,6 +62,18 @@ func (b *Broker) feedInOrder(l *lineup) {
 		line(s)
 	}
 	l.waits = slices.ContainsFunc(l.inputs, func(s *session) bool { return s.waiting.count > 0 })
+}
+
+// copiesSince is the first version in which a message enters its inputs in the program's order, whether or not it has waited.
+// See journal/bugs/copies-change-places.md.
+const copiesSince = 6
+
+// copyRank orders the receivers of one message.
+func (b *Broker) copyRank(s *session) int {
+	if s.Port == nil || b.facts.View.Version < copiesSince {
+		return -1
+	}
+	return s.Port.component
 }
 
 // turnOf is an item's id, or that of the next retained message for which it stands.

@@ -162,6 +162,7 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 	blank := *it
 	blank.qos = 0
 	var groups []*group
+	inputs := 0
 	b.eachReceiver(from, message, true, func(sub *subscription, g *group) {
 		s := sub.session
 		if g != nil && message.Retain {
@@ -176,10 +177,15 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 			return
 		}
 		if s.match.id != it.id {
-			s.match, b.matched = blank, append(b.matched, s)
+			if s.match, b.matched = blank, append(b.matched, s); s.Port != nil {
+				inputs++
+			}
 		}
 		s.match.widen(sub, message)
 	})
+	if inputs > 1 {
+		slices.SortStableFunc(b.matched, func(x, y *session) int { return cmp.Compare(b.copyRank(x), b.copyRank(y)) })
+	}
 	b.notePassedOver(groups, message.Topic, it.id)
 	for i, s := range b.matched {
 		b.noteOvertaking(s, message.Topic, &s.match)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // crowdedInputs has room only while *room is set.
@@ -19,9 +18,6 @@ func (p crowdedInputs) Takes(int) bool { return *p.room }
 
 // journal/bugs/copies-change-places.md
 func TestAMessageEntersTwoInputsInOneOrderWhetherOrNotItHasWaited(t *testing.T) {
-	if known.Bug(t, "after a wait in the order") {
-		return
-	}
 	r, room := newRig(t), true
 	input := func(name, filter string) shape.Component {
 		return shape.Component{
@@ -60,7 +56,7 @@ func TestAMessageEntersTwoInputsInOneOrderWhetherOrNotItHasWaited(t *testing.T) 
 	for _, s := range r.broker.ports {
 		s.Port.overdraft = passingBytes
 	}
-	if waited := entries(); !slices.Equal(atOnce, waited) {
+	if waited := entries(); !slices.Equal(atOnce, waited) || !slices.IsSorted(waited) {
 		t.Fatalf("it enters at once in the order %v, and after a wait in the order %v", atOnce, waited)
 	}
 }
