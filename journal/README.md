@@ -155,6 +155,7 @@ today's are in [performance](../docs/performance.md).
 | [Where the time goes](where-the-time-goes.md) | The whole fleet, by phase and by machine. A tenth of the machines starve, and the Bodies on the others wait for them. |
 | [Starved hosts](starved-hosts.md) | A shared host announces its wait for a core, and its Bodies leave for any that is much better off. |
 | [Bodies that ended owing values](stuck-bodies.md) | What became of them, where a replacement's time goes, and the release beside today's build on a starved machine. |
+| [The whole fleet beside the release](final-fleet.md) | Both builds on the same 800 cores, and the density that five machines hold. |
 | [A fleet on one machine](fleet-disk.md) | The disk limits it before the processor does. Runs at 15, 18 and 24 Bodies a core, and what compression could save. |
 | [A cheaper input](fleet-cost.md) | A wave takes one step on each host and fewer rounds, and its memory is asked for ahead. How dense a machine may be. |
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |

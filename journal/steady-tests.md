@@ -88,3 +88,10 @@ The button had lost its `:active` state in between, which Chromium seems to end 
 
 `TestTheCoopHasNothingThatItCouldRead` shows that its search works by finding each planted secret at home. Once it missed the remark in the program. The log's entries are compressed, and the remark stands before `\ninput`, which the program's JSON already has after another `\n`.
 So a random remark that ends in "n", as one in 32 does, loses that letter to a repeat. With such a remark the test failed three times in three. The search now counts any third of a secret, which also makes it stricter at the co-op.
+
+## Hunting for tests that fail now and then
+
+One whole run failed on `TestOneReceiversBacklogDoesNotHoldUpAnothersFirstValue`, which then passed 3,000 times by itself. It had found a real fault: a receiver could be queued twice for its callback, if the callbacks' goroutine woke late. The test now arranges that moment, and failed every time before the fix.
+
+To find others, each quick test without real hosts ran up to 100 times at the lowest priority, with 16 threads, on a machine that had three times more work than cores. They then ran up to 33 times under the race detector.
+That showed [a sensor that went on without its watch](bugs/returning-sensor-joins-two-lines.md), and [one retained message out of order](bugs/retained-overtakes-queue.md). Repeating a test alone on a quiet core had shown nothing in any of these cases.
