@@ -222,6 +222,14 @@ From format 4 they also had a history, a retained message and a session's queue.
 
 Two known issues had no marked test for a part of what they say, and now have one.
 
+## Results at `3b7bc82d`
+
+21 of 23 runs passed, with the seeds 9601 to 9623. None lost, doubled or reordered a saved value. Both rolls of `3b4e5495` forward, back and forward passed, and folders and backups of formats 1 to 5 opened whole. Neither failure was played again.
+
+- **Seed 9608: two hosts ran out of memory** within a second, under an `RLIMIT_DATA` of 384 MiB, as Pebble read large values. The largest resident size that was sampled was 87 MiB.
+  That build had cgo, whose threads' stacks and arenas count toward such a limit, and the run had 18 cores. That is a guess at the cause, and a regression is not ruled out. The run under a cgroup passed.
+- **Seed 9618: the rig failed.** Its own witness at Mosquitto lacked messages that Mosquitto had acknowledged, in a run that restarts that broker. No rule about the Body was broken.
+
 ## Eased checks that were put back
 
 A review of the tests (by a model) listed checks that had been eased, or were narrower than the scripts that they replaced. None of these changes touches the product.

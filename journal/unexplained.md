@@ -4,6 +4,7 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 
 - In the overloaded fleet of 12,000, at least 18 Bodies still made plans, but [had not delivered all saved values](stuck-bodies.md#what-became-of-the-58) 22 s after the load. They were probably late: with 100 s, [a later run](final-fleet.md) had no such Body.
 - In that later run, the lab found that one Body [saved values without a majority](final-fleet.md#one-body-without-a-majority), and so it did for `3b4e5495`. The lab had probably missed a change of holders.
+- Under an `RLIMIT_DATA` of 384 MiB, two hosts [ran out of memory](audit.md#results-at-3b7bc82d) in one record check, though none was seen to have over 87 MiB resident. Nothing was lost.
 - A confined command's rename between two of its folders [failed once](bugs/confined-rename-fails.md#one-failure) under the race detector, and not in 133 further runs of that test.
 - On a starved machine, a retained message [once overtook the queue](bugs/retained-overtakes-queue.md) of an outside broker that had MQTT 3.1.1 and hid its name.
 - On slow cards, one run of the house had a p99 of 680 ms, where others had under 100.
