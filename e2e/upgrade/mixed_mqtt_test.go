@@ -10,22 +10,23 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
-// Run them as: go test ./e2e/upgrade -run AmidAnUpgrade -released BINARY
-var released = flag.String("released", "", "run Bodies that have a host of this binary of 3b4e5495")
+// Run them as: go test ./e2e/upgrade -run AmidAnUpgrade -oldest BINARY
+var oldest = flag.String("oldest", "", "run Bodies that have a host of this binary of 3b4e5495")
 
 // halfUpgraded returns a Body at version 5. Its holder runs this build, and the other host does once it is upgraded.
 func halfUpgraded(t *testing.T) (pi *BrokerHost, laptop *Device, upgrade func()) {
-	if *released == "" {
-		t.Skip("only with -released")
+	if *oldest == "" {
+		t.Skip("only with -oldest")
 	}
 	t.Parallel()
 	pi, laptop = NewBrokerHost(t, "pi"), NewDevice(t, "laptop")
 	present, _ := Launchers.Load(pi.Dir)
-	Launchers.Store(pi.Dir, []string{*released})
-	Launchers.Store(laptop.Dir, []string{*released})
+	Launchers.Store(pi.Dir, []string{*oldest})
+	Launchers.Store(laptop.Dir, []string{*oldest})
 	laptop.Join(pi.Found("storage,net"), "display")
 	pi.AwaitUp("laptop")
 	pi.Stop()
@@ -35,7 +36,7 @@ func halfUpgraded(t *testing.T) (pi *BrokerHost, laptop *Device, upgrade func())
 	return pi, laptop, func() {
 		laptop.Host.Stop()
 		Launchers.Store(laptop.Dir, present)
-		laptop.Run().Await("version 6", func(s bodyline.Status) bool { return s.Version == 6 })
+		laptop.Run().Await("the newest version", func(s bodyline.Status) bool { return s.Version == version.Newest })
 	}
 }
 

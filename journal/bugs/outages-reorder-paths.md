@@ -26,4 +26,4 @@ An origin grows by a few bytes, and only if it is from before the last outage.
 
 **Still open.** No fix has been tried for an earlier release's copies, and none has been shown to be impossible. `776ca872` already saves the first epoch, so only older builds leave any. Telling them by a time before the outage's end would also catch today's timers that fell due in it, and move those out of their place. That was only argued. `TestACopyThatAnEarlierReleaseSavedKeepsItsPlaceThroughTheNextOutage` is marked to fail.
 
-**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.
+**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading-to-version-6) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

@@ -38,4 +38,4 @@ The next list is whole in the first run and must be emitted, and short in the se
 The upgrade therefore reports, in `errors`, each window that has dropped values and is at least a quarter full. That also covers a deploy at version 4, which cannot mark anything.
 `TestATimedWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList` is marked to fail.
 
-**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.
+**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading-to-version-6) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

@@ -22,4 +22,4 @@ A stamp that the deploy has filled in has its reading inverted, and counts as no
 **Still open for other addresses,** such as a broker, a URL or a file, which the payload does not name. Only the block before the edit knows its stamp, and the leader cannot build that. The Body may still keep that program, so a fix is not ruled out.
 The upgrade reports, in `errors`, each device that has payloads waiting and has not run since its last edit. `TestAPayloadIsNotReadByABlockThatAnEarlierReleaseGaveAnotherServer` is marked to fail.
 
-**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.
+**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading-to-version-6) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

@@ -19,7 +19,7 @@ import (
 
 var rewrite = flag.Bool("rewrite", false, "renew the tables of the newest version in testdata, which is allowed only while that is unreleased")
 
-var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables6.txt"}
+var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables6.txt", 7: "testdata/tables7.txt"}
 
 func atEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
 	for at := version.Oldest; at <= version.Newest; at++ {

@@ -14,7 +14,7 @@ type Number int
 // and raises such a Body to Oldest as soon as it leads.
 const (
 	Oldest Number = 5
-	Newest Number = 6
+	Newest Number = 7
 )
 
 // oldestRelease is the release that takes a Body to Oldest.

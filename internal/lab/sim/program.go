@@ -147,7 +147,7 @@ func (w *world) language() version.Number {
 	case w.newest != nil:
 		return w.newest.Version
 	case w.foundedOld:
-		return thisRelease
+		return w.firstRelease()
 	}
 	return nextRelease
 }

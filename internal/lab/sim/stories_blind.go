@@ -38,7 +38,9 @@ func (w *world) prepareForRemote() {
 		w.crowd = 0
 	}
 	w.expectRemote()
-	w.foundedOld = name == readableStory || name == conversionStory
+	if name == readableStory || name == conversionStory {
+		w.foundAtOldest()
+	}
 	if name == loneServerStory { // so that a short night has two bases
 		w.tuning.CheckpointBytes = 2 << 10
 	}
