@@ -336,15 +336,17 @@ func TestTheCoopSaysWhenItHasNoCopyOfAHome(t *testing.T) {
 	testkit.Long(t)
 	o := newOffice(t)
 	pi := NewDevice(t, "pi").Found("storage")
-	command, _ := enrolling(pi, o.code("elm"))
-	Expect(t, 0, "a home of one host must ask for it with `bodyline set holders one`", "", command...)
+	o.enrol("elm", pi)
+	hold := func(flag string) {
+		o.Host.Stop()
+		o.Run("--listen", o.Listen, flag)
+	}
 	hasNone := func() bool {
 		return strings.Contains(Attempt(t, "", o.with("coop", "list")...).Stdout, "the co-op has no copy")
 	}
-	if !hasNone() {
-		t.Error("the list does not say that the copy is missing")
-	}
-	pi.Do("set", "holders", "one")
+	hold("--hold=false")
+	Eventually(t, "word that the copy is missing", hasNone)
+	hold("--hold")
 	Eventually(t, "a copy", func() bool {
 		return !hasNone() && Attempt(t, "", "backup", filepath.Join(t.TempDir(), "sealed"), "--dir", o.Dir).Status == 0
 	})

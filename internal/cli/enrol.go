@@ -59,8 +59,7 @@ func showEnrolled(p *page, e *coop.Enrolled, keyFile string) {
 	if keyFile == "" {
 		keyFile = "the private key of " + e.BackupKey
 	}
-	p.line("It is no backup: it keeps a copy only while `bodyline status` lists it as a holder or standby. That ends once three members stay on,")
-	p.line("and a home of one host must ask for it with `bodyline set holders one`. `bodyline backup schedule` serves any home.")
+	p.line("It keeps one sealed copy, which `bodyline status` shows. That follows every change, also a mistake; `bodyline backup schedule` keeps earlier ones.")
 	p.line("Keep %s away from the hosts, and keep a copy. If the home is lost, nothing else opens what the co-op has.", keyFile)
 	if !e.Operator.IsZero() {
 		p.line("\nOnly if you want its operator to look after the Body too, run: bodyline coop admit %s\n%s", e.Operator, allowed[api.Owner])
@@ -109,7 +108,7 @@ func householdKey(file, present string) (string, error) {
 }
 
 func otherBackupKey(present string) error {
-	return fmt.Errorf("the Body has the backup key %s; leave out --backup-key to keep that, or first run `bodyline set backup-key none`", present)
+	return fmt.Errorf("the Body has the backup key %s; leave out --backup-key to keep that, or first replace it with `bodyline set backup-key age1...`", present)
 }
 
 // atHolder runs f with a client of the co-op's holder, which is the host in --dir.

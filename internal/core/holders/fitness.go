@@ -108,7 +108,7 @@ func (r review) hasBlobs(p Progress, mark uint64) bool {
 
 // rate leaves out a learner that could not be asked to hold. s is nil for a replica that is not ready.
 func (r review) rate(replicaID uint64, member *view.Member, s *standing) (rating Fitness, counts bool) {
-	wanted, mayHold := r.Wants(member), member != nil && member.MayHold()
+	wanted, mayHold := r.maySeat(member), member != nil && member.MayHold()
 	if !r.View.Holders.Votes(replicaID) {
 		if s == nil || !wanted || r.leaving(member) || r.full(member) {
 			return 0, false

@@ -87,7 +87,7 @@ func (s *Steward) LosesLastStandby(view *view.View) (loses bool) {
 	}
 	for _, id := range view.Holders.Learners {
 		if member := view.MemberByReplica(id); member != nil && s.ready[id] != nil {
-			if s.Wants(member) && s.ready[id].arrived {
+			if s.maySeat(member) && s.ready[id].arrived {
 				return false
 			}
 			loses = loses || !s.Wants(member)

@@ -6,20 +6,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// standInsForOne is StandIns for a Body that its owner holds to one seat. A sleeper's storage does not win it that seat,
-// and a remote holder is a standby, since it has the only other copy while the home sleeps.
+// standInsForOne is StandIns for a Body that its owner holds to one seat. A sleeper's storage does not win it that seat.
 func standInsForOne(members []Member) []view.MemberID {
 	first := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Sleeper || m.Remote || m.Barred })
 	if len(first) == 0 {
 		first = members
 	}
-	chosen := standIns(first, 1)
-	for _, m := range members {
-		if m.Remote && !m.Barred {
-			chosen = append(chosen, m.ID)
-		}
-	}
-	return chosen
+	return standIns(first, 1)
 }
 
 // bringsNight reports whether a change would leave the Body to a sleeper against the owner's choice. It can wait

@@ -14,6 +14,11 @@ const ampleBytes = 256 << 20
 
 // Wants reports whether a member, which may be nil, should have a replica.
 func (s *Steward) Wants(member *view.Member) bool {
+	return s.maySeat(member) || member != nil && member.ID == s.remote && !s.tooSmall.Has(uint64(member.ID))
+}
+
+// maySeat reports whether a member, which may be nil, should have a replica with which it could hold.
+func (s *Steward) maySeat(member *view.Member) bool {
 	if member == nil {
 		return false
 	}
@@ -29,7 +34,7 @@ func (r review) chooseStandIns() {
 	holders := v.Roster().Holders
 	sleepersHold := len(v.Holders.Voters) > 1 && v.Holders.Majority(func(id uint64) bool { return v.Sleeps(v.MemberByReplica(id)) })
 	needsHeir := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && v.Holders.Votes(m.ReplicaID) })
-	r.barred = r.barred[:0]
+	r.barred, r.remote = r.barred[:0], 0
 	var able []Member
 	var small []*view.Member
 	for i := range v.Members {
@@ -46,6 +51,9 @@ func (r review) chooseStandIns() {
 		barred := v.Barred(member)
 		if barred {
 			r.barred = append(r.barred, member.ID)
+		}
+		if v.KeepsRemoteCopy(member) && (member.ReplicaID != 0 || here && !r.full(member)) {
+			r.remote = member.ID
 		}
 		if !member.MayHold() || r.full(member) || !kept && !here || barred && !votes && !needsHeir {
 			continue
@@ -68,7 +76,7 @@ func (r review) chooseStandIns() {
 	}
 	r.eligible, r.tooSmall = v.Eligible(), ""
 	for _, member := range small {
-		if member.Stores() || len(able) < 3 {
+		if member.Stores() || member.ID == r.remote || len(able) < 3 {
 			r.tooSmall = r.tooSmall.With(uint64(member.ID))
 		}
 	}

@@ -7,6 +7,7 @@
 //   - No change lowers the losses that the Body survives, unless the owner or a host has asked for it, or a sleeper or a barred member gives way.
 //   - A member that stays on goes before a sleeper, and sleepers never make five holders.
 //   - If the owner has chosen one seat, there is one voter while fewer than three members stay on.
+//   - A blind holder that has a replica keeps it, with or without a seat, until it is removed or declines.
 //   - A barred member has a replica only as a holder that no other could replace, or to take a retiring holder's place.
 //   - A joint state cannot be taken back, so one begins only if both the old and the new voters can save at once.
 //     It ends only when a majority of the new voters has the blobs.
@@ -36,6 +37,8 @@ type Steward struct {
 	// standIns are the members that should have replicas, though they offer no storage or are barred.
 	standIns, barred []view.MemberID
 	tooSmall         msg.IDSet
+	// remote is the remote holder, if it keeps a replica whether or not it has a seat.
+	remote view.MemberID
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
 	eligible int
 	// shrinkAt is when an accepted shrink stops waiting for members that are not there, or 0.

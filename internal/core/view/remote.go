@@ -10,6 +10,12 @@ func (v *View) Owner(key ident.Key) *Member {
 	return nil
 }
 
+// KeepsRemoteCopy reports whether a remote holder has a replica even without a seat. That is the home's last copy, so no
+// change at home ends it. One that can read gets a copy only where it is the only other one while the home sleeps.
+func (v *View) KeepsRemoteCopy(m *Member) bool {
+	return m.Remote && m.MayHold() && !v.Barred(m) && (m.Blind || v.KeepsOneSeat())
+}
+
 // Works reports whether a member may be given components.
 func (m *Member) Works() bool { return !m.Retiring && !m.Remote }
 

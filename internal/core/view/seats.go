@@ -29,7 +29,7 @@ func (v *View) KeepsOneSeat() bool { return v.Settings.Holders == OneSeat && v.S
 // AwaitsStandby reports whether a lone holder that has rebooted waits for a member's replica.
 func (v *View) AwaitsStandby(m *Member) bool {
 	s := &v.Settings
-	return !s.TrustReboots && !s.LaxRollCall && (s.Holders != OneSeat || !m.Sleeper && !m.Remote)
+	return !s.TrustReboots && !s.LaxRollCall && !m.Remote && (s.Holders != OneSeat || !m.Sleeper)
 }
 
 // NeedsChoice reports whether the Body would begin to seat or await a sleeper if that one joined, and the owner has

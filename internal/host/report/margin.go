@@ -172,9 +172,10 @@ func settled(s body.Status, idleAside bool) bool {
 		planned := slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
-		sound, stores := up && m.MayHold() && s.Disks[m.ID] == "" && (votes || !v.Barred(&m)), v.KeepsCopy(&m) || m.Remote && m.MayHold() && v.KeepsOneSeat()
+		sound, stores := up && m.MayHold() && s.Disks[m.ID] == "" && (votes || !v.Barred(&m)), v.KeepsCopy(&m)
+		copies := stores || v.KeepsRemoteCopy(&m)
 		aside := m.Remote || idleAside && !slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool { return h.Member == m.ID && v.Plan.Employs(h) })
-		if up != planned && !aside || m.Retiring || sound && stores && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !stores {
+		if up != planned && !aside || m.Retiring || sound && copies && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !copies {
 			return false
 		}
 		if sound {

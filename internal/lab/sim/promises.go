@@ -234,7 +234,7 @@ func (w *world) canDecide(side []*machine) bool {
 }
 
 // replicatesAsDue reports whether a member has a replica if it offers storage, and otherwise only as a holder that is needed.
-// A sleeper holds only for want of members that stay on.
+// A blind holder always has one. A sleeper holds only for want of members that stay on.
 func replicatesAsDue(v *view.View, member *view.Member) bool {
 	wakeful := filter(v.Members, func(m view.Member) bool { return m.MayHold() && !v.Sleeps(&m) })
 	storers, votes := v.Storers(), v.Holders.Votes(member.ReplicaID)
@@ -243,6 +243,8 @@ func replicatesAsDue(v *view.View, member *view.Member) bool {
 		return standsAsChosen(v, member)
 	case sleeps && votes && len(wakeful) >= len(v.Holders.Voters) && (len(v.Holders.Voters) > 1 || storers > 0 || !member.Stores()):
 		return false
+	case member.Blind && member.MayHold() && !votes:
+		return member.ReplicaID != 0
 	case member.Remote && member.ReplicaID != 0:
 		return votes && len(wakeful) <= len(v.Holders.Voters)
 	case member.Stores() && !v.Barred(member):
