@@ -3,7 +3,7 @@ package body
 import "time"
 
 // Canvass brings this member's View up to those of the others, with or without a leader. Call the function that it
-// returns on the loop until that reports true: then every member in touch has answered, and they include most holders.
+// returns on the loop until that reports true: then every member in touch at home has answered, and so have most holders.
 // It does not while one of them has logged a revocation that no View shows yet, since only a leader can settle that.
 func (m *Member) Canvass() (complete func() bool) {
 	since := m.local.Env.Now()
@@ -15,7 +15,7 @@ func (m *Member) canvassed(since time.Duration) bool {
 	v, all := m.View(), m.unseenRevocation() == 0
 	for _, p := range m.peers.All {
 		if p.Greeted && !p.EchoedSince(since) {
-			all = false
+			all = all && p.Blind // Its answer comes behind all that the uplink carries, so it is awaited only for a majority.
 			m.greet(p, m.presence())
 		}
 		all = all && (!p.Greeted || p.Greeting.Revocation <= v.Height)
@@ -26,7 +26,7 @@ func (m *Member) canvassed(since time.Duration) bool {
 			return false
 		}
 		p := m.peers.ByKey(member.Key)
-		return member.Key == m.local.Key || p != nil && p.Greeted && !p.Diverges && m.hidesNothing(p)
+		return member.Key == m.local.Key || p != nil && p.Greeted && p.EchoedSince(since) && !p.Diverges && m.hidesNothing(p)
 	})
 }
 

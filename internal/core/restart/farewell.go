@@ -72,7 +72,7 @@ func (c *Check) chooseKeeper(voters []uint64) *peers.Peer {
 func (c *Check) staysAway(replicaID uint64) bool {
 	v := c.member.View()
 	member := v.MemberByReplica(replicaID)
-	if member == nil {
+	if member == nil || replicaID == c.member.Replica.ReplicaID() {
 		return false
 	}
 	p := cmp.Or(c.peers.ByKey(member.Key), new(peers.Peer)) // This process may never have met it.
