@@ -11,6 +11,13 @@ type Ended struct {
 	Tokens    []string `json:"tokens"`
 	Invites   []string `json:"invites"`
 	MQTTUsers []string `json:"mqtt_users,omitempty"`
+	// BackupKeys were added with a token that has ended, and open nothing that is saved from now on. Schedule is set if the scheduled backups had no other, and have ended too.
+	BackupKeys []string `json:"backup_keys,omitempty"`
+	Schedule   bool     `json:"schedule,omitempty"`
+	// KeptBackupKeys stay, though whoever has gone added them or may have.
+	KeptBackupKeys []string `json:"kept_backup_keys,omitempty"`
+	// RemoteCopy is set if it was the remote holder, and deletes its copy.
+	RemoteCopy bool `json:"remote_copy,omitempty"`
 	// Admitted names the members that joined by its invites. They stay.
 	Admitted []string `json:"admitted"`
 	// Unconfirmed names the members that the owner must now keep or remove.

@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// NoBackup is the trouble of a Body whose scheduled backup is late, or cannot be taken.
+// NoBackup is the trouble of a Body whose scheduled backup is late or cannot be taken, or whose sealed copy has no key.
 const NoBackup = record.NoBackup
 
 // Retention says how many backups are kept.
@@ -53,3 +53,24 @@ type BackupAttempt struct {
 	Bytes   int64     `json:"bytes,omitempty"`
 	Failure string    `json:"failure,omitempty"`
 }
+
+// SealedCopy is what a blind remote holder keeps of a home.
+type SealedCopy struct {
+	// On names that member.
+	On    string    `json:"on"`
+	State CopyState `json:"state"`
+	// Keys are the public keys whose private halves open it. So do the members at home.
+	Keys []string `json:"keys"`
+}
+
+// CopyState says how much a SealedCopy has.
+type CopyState string
+
+// The states of a sealed copy.
+const (
+	CopyCurrent CopyState = "current"
+	CopyBehind  CopyState = "behind"
+	// CopyUnknown is that of a copy whose host or whose Body's leader is out of reach.
+	CopyUnknown CopyState = "out of reach"
+	CopyMissing CopyState = "not made"
+)

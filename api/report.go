@@ -46,8 +46,10 @@ type Status struct {
 	Wait *Wait `json:"wait,omitempty"`
 	// SleepRisk says how the Body depends on members that sleep, and what would mend that.
 	SleepRisk string `json:"sleep_risk,omitempty"`
-	// DiskRisk says what a dead disk would cost, if the owner has chosen one holder.
+	// DiskRisk says what a dead disk would cost, if the owner has chosen one holder, or one holds alone beside a remote holder.
 	DiskRisk string `json:"disk_risk,omitempty"`
+	// SealedCopy is set if the Body has a blind holder.
+	SealedCopy *SealedCopy `json:"sealed_copy,omitempty"`
 	// Settled is set when the plan covers the deployed program and every member that is up, and
 	// no change of holders is due.
 	Settled bool `json:"settled"`

@@ -29,6 +29,18 @@ func (a *app) sayEnded(verb, sentence, name string, ended *api.Ended) error {
 		if len(ended.MQTTUsers) > 0 {
 			p.line("These MQTT users are suspended with it, so their devices cannot connect: %s. If you trust them, run: bodyline mqtt keep", list(ended.MQTTUsers))
 		}
+		if len(ended.BackupKeys) > 0 {
+			p.line("These backup keys ended with it, and open nothing that is saved from now on: %s.", list(ended.BackupKeys))
+		}
+		if ended.Schedule {
+			p.line("The scheduled backups had no other key, and have ended. To begin them again, run: bodyline backup schedule")
+		}
+		if len(ended.KeptBackupKeys) > 0 {
+			p.line("These backup keys stay, and it may have added them: %s. Replace any that is not yours, with `bodyline backup schedule` or `bodyline set backup-key`.", list(ended.KeptBackupKeys))
+		}
+		if ended.RemoteCopy {
+			p.line("Its copy is deleted, so only a backup could now bring back a home that is destroyed.")
+		}
 		if len(ended.Admitted) > 0 {
 			p.line("These members joined by its invites, and stay: %s. Remove any that you do not know.", list(ended.Admitted))
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -107,6 +108,9 @@ func showStatus(p *page, s *api.Status) {
 	}
 	if s.DiskRisk != "" {
 		p.line("One disk\t%s", s.DiskRisk)
+	}
+	if c := s.SealedCopy; c != nil {
+		p.line("Sealed copy\ton %s, %s; without the home, it opens with %s", c.On, c.State, cmp.Or(strings.Join(c.Keys, " or "), "no key"))
 	}
 	if s.SleepRisk != "" {
 		p.line("Sleepers\t%s", s.SleepRisk)

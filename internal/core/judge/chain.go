@@ -94,6 +94,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	case c.Dismiss != nil:
 		result.Dismissed = b.dismiss(c.Dismiss)
 	}
+	if rejection == nil && (c.Settings != nil || c.BackupSchedule != nil) {
+		rejection = noteKeyIssuers(&next, b.View, c.KeyIssuer)
+	}
 	if rejection != nil {
 		return result, rejection
 	}

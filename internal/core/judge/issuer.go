@@ -45,6 +45,7 @@ func (b *Metadata) endIssuer(v *view.View, root view.Issuer, ending *view.Ending
 		_, lasts := fate(issuer)
 		return root == view.Issuer{Token: secret} || !lasts
 	}
+	b.endBackupKeys(v, root, ending, fate)
 	v.Tokens = slices.DeleteFunc(v.Tokens, func(t view.Token) bool { return ends(t.Secret, t.Issuer) })
 	v.Invites = slices.DeleteFunc(v.Invites, func(i view.Invite) bool { return ends(i.Secret, i.Issuer) })
 	for i := range v.Tokens {

@@ -52,6 +52,8 @@ type Command struct {
 	Dismiss  *Dismiss          `json:"dismiss,omitempty"`
 	// Renews comes with Settings that take the RelayPass to its next stage. It is the Height at which that was due, and they count only there.
 	Renews uint64 `json:"renews,omitempty" since:"6"`
+	// KeyIssuer comes with Settings or a BackupSchedule, and is who adds any backup key that is new. If it is zero, none may be.
+	KeyIssuer *view.Issuer `json:"key_issuer,omitempty" since:"7"`
 	// BackupSchedule is the owner's, and begins a round. BackupAttempt is from the member that made it.
 	BackupSchedule *view.BackupSchedule `json:"backup_schedule,omitempty"`
 	BackupAttempt  *view.BackupAttempt  `json:"backup_attempt,omitempty"`

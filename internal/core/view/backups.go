@@ -95,10 +95,13 @@ func (b *Backups) late(now time.Time) bool {
 	return b.Age(now) >= b.Schedule.Every+backupGrace || b.Last.Round != b.Round && now.Sub(time.Unix(0, b.Asked)) >= backupGrace
 }
 
-// BackupTrouble says what the owner should know of a backup that is late or cannot be taken, or is empty.
+// BackupTrouble says what the owner should know of a backup that is late or cannot be taken, or of a sealed copy without a key. It is otherwise empty.
 // It leaves out the age, so that the text stays the same while the trouble lasts.
 func (v *View) BackupTrouble(now time.Time) string {
 	b := &v.Backups
+	if v.LacksBackupKey() {
+		return "no backup key opens the remote holder's copy, so it could not bring back a home that is destroyed"
+	}
 	if v.Held || !b.Due(now) {
 		return ""
 	}
@@ -115,13 +118,4 @@ func (v *View) BackupTrouble(now time.Time) string {
 		}
 	}
 	return text
-}
-
-// BackupKeys lists the public keys that open a blind holder's copy.
-func (v *View) BackupKeys() []string {
-	keys := v.Backups.Schedule.Recipients
-	if own := v.Settings.BackupKey; own != "" && !slices.Contains(keys, own) {
-		return append(slices.Clip(keys), own)
-	}
-	return keys
 }

@@ -49,6 +49,8 @@ type View struct {
 	Tokens   []Token  `json:"tokens,omitempty"`
 	Settings Settings `json:"settings,omitzero"`
 	Backups  Backups  `json:"backups,omitzero"`
+	// KeyIssuers says who added each of the BackupKeys, where that is on record.
+	KeyIssuers map[string]Issuer `json:"key_issuers,omitempty" since:"7"`
 	// Labels are the owner's, for finding the Body among many.
 	Labels map[string]string `json:"labels,omitempty"`
 

@@ -8,7 +8,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/backup/place"
 	"github.com/hearthnet/bodyline/internal/host/report"
@@ -20,7 +19,7 @@ func (s *Server) routeBackups() {
 	s.Handle("GET /v1/backups", api.Watch, backups)
 	s.Handle("POST /v1/backups", api.Owner, changing(scheduleBackups))
 	s.Handle("POST /v1/backups/now", api.Owner, changing(backUpNow))
-	s.Handle("POST /v1/backups/off", api.Owner, changing(func(r *Request) (any, error) { return beginRound(r, view.BackupSchedule{}) }))
+	s.Handle("POST /v1/backups/off", api.Owner, changing(func(r *Request) (any, error) { return beginRound(r, r.Body.View(), view.BackupSchedule{}) }))
 }
 
 func backups(r *Request) (any, error) { return report.Backups(r.Body.View(), time.Now()), nil }
@@ -42,20 +41,21 @@ func scheduleBackups(r *Request) (any, error) {
 	if keep.Recent < 1 || min(keep.Daily, keep.Weekly, keep.Monthly) < 0 {
 		return nil, api.Errorf(body.Rejected, "keep at least 1 recent backup, and 0 or more daily, weekly and monthly ones")
 	}
-	return beginRound(r, view.BackupSchedule{Every: every, To: asked.To, Recipients: asked.Recipients, Keep: keep})
+	return beginRound(r, r.Body.View(), view.BackupSchedule{Every: every, To: asked.To, Recipients: asked.Recipients, Keep: keep})
 }
 
 func backUpNow(r *Request) (any, error) {
-	schedule := r.Body.View().Backups.Schedule
+	v := r.Body.View()
+	schedule := v.Backups.Schedule
 	if schedule.Every == 0 {
 		return nil, api.Errorf(body.Rejected, "the Body has no schedule of backups; give it one with `bodyline backup schedule`")
 	}
-	return beginRound(r, schedule)
+	return beginRound(r, v, schedule)
 }
 
-func beginRound(r *Request, schedule view.BackupSchedule) (any, error) {
-	before := r.Body.View().Backups.Round
-	if err := access.Save(r.Context(), r.Body, record.Command{BackupSchedule: &schedule}, func(v *view.View) bool { return v.Backups.Round > before }); err != nil {
+func beginRound(r *Request, v *view.View, schedule view.BackupSchedule) (any, error) {
+	before := v.Backups.Round
+	if err := saveWithKeys(r, v, record.Command{BackupSchedule: &schedule}, func(v *view.View) bool { return v.Backups.Round > before }); err != nil {
 		return nil, err
 	}
 	// If this member has yet to show the round, the caller must still not take an earlier backup for its own.

@@ -129,11 +129,16 @@ func revoke(ctx context.Context, b *host.Body, ending view.Ending) error {
 // ended says what goes with root, and which members it has let in.
 func ended(v *view.View, users []record.BrokerUser, root view.Issuer, ending view.Ending) api.Ended {
 	report := api.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
+	v = v.Sparing(root, &ending)
+	line := v.Line(root, ending.Unnamed)
+	if member := v.Member(root.Member); member != nil && member.Remote {
+		report.RemoteCopy = member.ReplicaID != 0
+	} else if slices.ContainsFunc(v.Tokens, func(t view.Token) bool { return t.Secret == root.Token && t.Role == string(api.Owner) }) || member != nil && !ending.Keep {
+		sortBackupKeys(&report, v, line, ending.Keep)
+	}
 	if ending.Keep {
 		return report
 	}
-	v = v.Sparing(root, &ending)
-	line := v.Line(root, ending.Unnamed)
 	for _, token := range v.Tokens {
 		if slices.Contains(line, token.Issuer) && token.Secret != root.Token {
 			report.Tokens = append(report.Tokens, token.Name)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -11,10 +10,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup"
-	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
@@ -27,7 +24,8 @@ func set(r *Request) (any, error) {
 	if err := r.Decode(&change); err != nil {
 		return nil, err
 	}
-	next := r.Body.View().Settings
+	v := r.Body.View()
+	next := v.Settings
 	if change.LimitBytes != nil {
 		if next.LimitBytes = *change.LimitBytes; next.LimitBytes < minLimitBytes {
 			return nil, api.Errorf(body.Rejected, "the limit must be at least 1 MiB")
@@ -47,19 +45,19 @@ func set(r *Request) (any, error) {
 	}
 	if change.Address != nil {
 		var err error
-		if next.Address, err = r.Body.View().ParseAddress(*change.Address); err != nil {
+		if next.Address, err = v.ParseAddress(*change.Address); err != nil {
 			return nil, api.Errorf(body.Rejected, "address: %v", err)
 		}
 	}
 	if change.Holders != nil {
 		var err error
-		if next.Holders, err = parseSeats(r.Body.View(), *change.Holders); err != nil {
+		if next.Holders, err = parseSeats(v, *change.Holders); err != nil {
 			return nil, err
 		}
 	}
 	if change.BackupKey != nil {
 		var err error
-		if next.BackupKey, err = parseBackupKey(r.Body.View(), *change.BackupKey); err != nil {
+		if next.BackupKey, err = parseBackupKey(v, *change.BackupKey); err != nil {
 			return nil, api.Errorf(body.Rejected, "backup-key: %v", err)
 		}
 	}
@@ -69,18 +67,7 @@ func set(r *Request) (any, error) {
 	if change.StrictRollCall != nil && *change.StrictRollCall && next.TrustReboots {
 		return nil, api.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
-	return report.Settings(next), access.Save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
-}
-
-func parseBackupKey(v *view.View, text string) (string, error) {
-	if text == host.None {
-		return "", nil
-	}
-	if v.Version < view.BlindVersion {
-		return "", fmt.Errorf("it needs version %d; upgrade every member first", view.BlindVersion)
-	}
-	_, err := archive.Recipients([]string{text})
-	return text, err
+	return report.Settings(next), saveWithKeys(r, v, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
 }
 
 func writeBackup(r *Request) (any, error) {

@@ -41,14 +41,15 @@ func setRelays(r *Request) (any, error) {
 	if err != nil {
 		return nil, api.Errorf(body.Rejected, "%v", err)
 	}
-	next := r.Body.View().Settings
+	v := r.Body.View()
+	next := v.Settings
 	// The secret lasts while there is any relay, so that adding a second keeps the home's admission at the first.
 	if next.Relays = relay.Format(chosen); next.Relays == "" {
 		next.RelaySecret = ident.Hash{}
 	} else if next.RelaySecret.IsZero() {
 		next.RelaySecret = ident.Sum(api.NewSecret())
 	}
-	if err := access.Save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next }); err != nil {
+	if err := saveWithKeys(r, v, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next }); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), firstAnswer)

@@ -43,7 +43,11 @@ func backupTroubles(v *view.View, now time.Time) []api.Trouble {
 	if summary == "" {
 		return nil
 	}
-	return []api.Trouble{{Kind: api.NoBackup, Count: 1, Summary: summary, Advice: "mend what `bodyline backup status` shows, and run `bodyline backup now`"}}
+	advice := "mend what `bodyline backup status` shows, and run `bodyline backup now`"
+	if v.LacksBackupKey() {
+		advice = "make one with `bodyline backup key FILE`, keep the file away from home, and give its public key to `bodyline set backup-key`"
+	}
+	return []api.Trouble{{Kind: api.NoBackup, Count: 1, Summary: summary, Advice: advice}}
 }
 
 func describeBackupSchedule(s *view.BackupSchedule) string {

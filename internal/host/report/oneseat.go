@@ -9,14 +9,18 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// diskRisk says what a dead disk would cost a Body that its owner holds to one seat. It is otherwise empty.
+// diskRisk says what a dead disk would cost a Body that its owner holds to one seat, or that is down to one beside a remote holder. It is otherwise empty.
 func diskRisk(s body.Status) string {
 	v := s.View
 	holders := v.Roster().Holders
-	if !v.KeepsOneSeat() || len(holders) != 1 {
+	why := ", as you chose"
+	switch {
+	case len(holders) != 1 || !v.KeepsOneSeat() && (v.BlindHolder() == nil || v.Outlined):
 		return ""
+	case !v.KeepsOneSeat():
+		why = " until three members can hold"
 	}
-	return fmt.Sprintf("%s holds alone, as you chose; if its disk dies or is restored from an image, %s", holders[0].Name, otherCopy(s))
+	return fmt.Sprintf("%s holds alone%s; if its disk dies or is restored from an image, %s", holders[0].Name, why, otherCopy(s))
 }
 
 const recoverOn = "`bodyline recover` on %s founds a new Body, "

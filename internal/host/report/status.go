@@ -79,6 +79,7 @@ func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 	}
 	report.Survives, report.Advice = advise(s, links)
 	report.SleepRisk, report.DiskRisk, report.Wait = SleepRisk(known), diskRisk(s), describeWait(s)
+	report.SealedCopy = describeSealedCopy(s)
 	report.Troubles = troubles(s, links, program)
 	if planned || v.Program.IsZero() {
 		report.Settled = settled(s, false)
