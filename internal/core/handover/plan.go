@@ -328,7 +328,8 @@ func (p *planner) mayLack(old int, slot string) bool {
 }
 
 // freshInputs marks the links that the component has not read before, or not into the same slot. It is
-// owed those on which the last deploy let it act, if it has not run since.
+// owed those on which the last deploy let it act, if it has not run since. To one that has never run, a link stays
+// fresh only while a present value is due on it. See journal/bugs/second-deploy-arms-the-past.md.
 func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 	component := &p.After[c]
 	fresh, owed = slices.Repeat([]bool{true}, len(component.From)), make([]bool, len(component.From))
@@ -340,13 +341,14 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 		port string
 	}
 	before, slots := &p.Before[p.Was[c]], map[connection][]string{}
-	unprimed, due := p.Unprimed[p.Was[c]], map[connection]bool{}
+	unprimed, due, unfilled := p.Unprimed[p.Was[c]], map[connection]bool{}, map[connection]bool{}
 	for input, link := range before.From {
 		read := connection{link.Written(p.Before).Component, p.Before[link.Component].Ports[link.Port].Name}
 		slots[read] = append(slots[read], before.Slot(input))
 		due[read] = due[read] || unprimed != nil && slices.ContainsFunc(unprimed.Primes, func(prime Prime) bool {
 			return prime.Input == input && prime.Acts && !prime.Kept && prime.Only == nil
 		})
+		unfilled[read] = unfilled[read] || p.isNew[c] && (!p.Edit.Follows || p.Unprimed.Owes(p.Was[c], unprimed.Version, input) > 0)
 	}
 	for input, link := range component.From {
 		read := connection{p.Was[link.Written(p.After).Component], p.After[link.Component].Ports[link.Port].Name}
@@ -355,7 +357,7 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 		moved := before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
 		// The slots of one that copies variables have their names, and so follow a rename.
 		renamed := component.Copies && slices.ContainsFunc(held, func(slot string) bool { return slot != "" })
-		fresh[input] = p.isNew[c] || owed[input] || len(held) == 0 || moved && !renamed
+		fresh[input] = unfilled[read] || owed[input] || len(held) == 0 || moved && !renamed
 	}
 	return fresh, owed
 }

@@ -217,6 +217,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 	}
 	b.renumber(k, flows)
 	b.expectNarrowAnswers(k, flows)
+	b.noteMakers(k, flows)
 	cursors := make([]uint64, len(k.Edges))
 	for edge, old := range k.Edges {
 		cursors[edge] = flows[k.Graph.Edges[edge].Stream].Head

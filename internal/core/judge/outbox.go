@@ -196,6 +196,7 @@ func (b *Metadata) settle(settle *record.Settle) *record.Rejection {
 		default:
 			if settle.Verdict == record.Retry {
 				b.shelf.Requeue(stream, doubt.Seq, b.nextChunk(stream, 1, nil))
+				b.noteRetry(stream, doubt.Seq)
 				if doubt.Seq <= b.Flows[stream].DutyOrZero().Uncaused {
 					b.markUncaused(stream)
 				}

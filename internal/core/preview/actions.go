@@ -29,14 +29,50 @@ func misreading(b *judge.Metadata, k *judge.Carry) (effects []int) {
 	return effects
 }
 
-// holdingOldActions lists the effects that get other expressions while they hold actions. Those of the readdressed will be refused.
-func holdingOldActions(b *judge.Metadata, k *judge.Carry, readdressed bool) (effects []int) {
+// fate is what a deploy does to the actions that an effect holds.
+type fate int
+
+const (
+	// outdated actions go out as they were made, which is not as the new block would make them.
+	outdated fate = iota
+	// altered ones get other headers, and refused ones go to errors.
+	altered
+	refused
+)
+
+// holding lists the effects that hold actions with a fate.
+func holding(b *judge.Metadata, k *judge.Carry, wanted fate) (effects []int) {
 	for c, old := range k.Components {
-		if old != graph.None && reworded(b.Graph, k, c) && holdsActions(b, old) && k.Edit.Of(k.Graph.Components[c].Name).Readdressed == readdressed {
+		outbox := k.Graph.Nodes[c].Outbox
+		if old != graph.None && outbox != graph.None && k.Streams[outbox] != graph.None && holdsActions(b, old) && slices.Contains(fates(b, k, c), wanted) {
 			effects = append(effects, c)
 		}
 	}
 	return effects
+}
+
+// fates goes by the blocks that made a kept effect's actions, however many deploys ago.
+func fates(b *judge.Metadata, k *judge.Carry, c int) (all []fate) {
+	edit := k.Edit.Of(k.Graph.Components[c].Name)
+	switch {
+	case edit.Readdressed:
+		return []fate{refused}
+	case edit.Remaking == nil && reworded(b.Graph, k, c):
+		return []fate{outdated}
+	case edit.Remaking == nil:
+		return nil
+	}
+	for _, made := range b.HeldMakers(k.Components[c], edit.Remaking.Was) {
+		switch block := edit.Remaking.Is; {
+		case block.Refuse(made.By):
+			all = append(all, refused)
+		case block.Alter(made.By):
+			all = append(all, altered)
+		case made.By.Says != 0 && !block.Say(made.By) || made.By.Says == 0 && edit.Reworded:
+			all = append(all, outdated)
+		}
+	}
+	return all
 }
 
 // reworded reports whether a kept component is an effect that keeps its actions, and gets other expressions for them.
@@ -99,7 +135,7 @@ func anyHoldsActions(b *judge.Metadata) bool {
 }
 
 func noteOldActions(b *judge.Metadata, listed *changeList, k *judge.Carry) {
-	for _, c := range holdingOldActions(b, k, false) {
+	for _, c := range holding(b, k, outdated) {
 		change := listed.of(k.Graph.Components[c].Name)
 		change.Notes = append(change.Notes, "its actions that wait or are in doubt keep what the old expressions gave")
 	}

@@ -34,7 +34,8 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	note(crowded(k, plan, unprimed, behind), "the place of a present value behind the values that wait on the way to it")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	note(misreading(&t.Metadata, k), "the meaning of values that wait for it, since its new expressions would get values from before the edit")
-	note(holdingOldActions(&t.Metadata, k, true), "actions that wait or are in doubt, which go to errors, since both their address and their expressions change")
+	note(holding(&t.Metadata, k, refused), "actions that wait or are in doubt, which may go to errors, since both where they go and what they say have changed")
+	note(holding(&t.Metadata, k, altered), "the headers of actions from before version 7 that wait or are in doubt, which get the new ones")
 	for c, old := range k.States {
 		if !k.Edit.InTurn && behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
 			upset[c] = append(upset[c], "the order of waiting values and the present values of two deploys")

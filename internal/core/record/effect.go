@@ -3,6 +3,7 @@ package record
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -23,7 +24,19 @@ type Duty struct {
 	Tried uint64 `json:"tried,omitempty"`
 	// Lapsed is the last tenure to have claimed, if its host was lost with claims and it may still be resumed.
 	Lapsed Lapsed `json:"lapsed,omitzero"`
+	// Makers has the earlier blocks whose actions it may hold. The deployed one has made those after Remade.
+	Makers []Made `json:"makers,omitempty" since:"7"`
+	Remade uint64 `json:"remade,omitempty" since:"7"`
 }
+
+// Made says that a block may have made any of the actions after one number, through another.
+type Made struct {
+	By      shape.Maker `json:"by"`
+	After   uint64      `json:"after,omitempty"`
+	Through uint64      `json:"through"`
+}
+
+func (m Made) Covers(seq uint64) bool { return m.After < seq && seq <= m.Through }
 
 // Lapsed is a tenure whose host was lost. It has confirmed the values up to Confirmed, and had claimed those up to Claimed.
 type Lapsed struct {

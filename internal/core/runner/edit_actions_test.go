@@ -114,12 +114,7 @@ func TestAWaitingActionIsFinalThoughTwoDeploysEditItsSourceAndExpressions(t *tes
 	o.put(editedLampAndValve(served, rewiresLamp))
 	o.put(editedLampAndValve(served, rewiresLamp, swapsLamp))
 
-	c, _ := o.saved.Graph.Index("lamp")
-	it := &o.config.Instances[c]
-	order, err := it.Outbox.Decode(o.outbox("lamp")[0])
-	o.must(err)
-	_, err = it.Effect.Act(t.Context(), rig.New(t, `log "it" { from = in }`), component.Action{Value: order, Lease: func() error { return nil }})
-	o.must(err)
+	o.must(o.act(t, "lamp"))
 	if !slices.Equal(bodies, []string{"ON"}) {
 		t.Errorf("both programs send ON, and the lamp got %q", bodies)
 	}
@@ -140,4 +135,94 @@ func TestABusyEffectThatReadsAVariableCanBeEdited(t *testing.T) {
 	o.endAction("valve", 11)
 	o.asks(edited, "")
 	t.Error("every try was refused until the traffic paused")
+}
+
+// act has an effect carry out its first waiting action, under the deployed program.
+func (o *owner) act(t *testing.T, effect string) error {
+	c, _ := o.saved.Graph.Index(effect)
+	it := &o.config.Instances[c]
+	order, err := it.Outbox.Decode(o.outbox(effect)[0])
+	o.must(err)
+	_, err = it.Effect.Act(t.Context(), rig.New(t, `log "it" { from = in }`), component.Action{Value: order, Lease: func() error { return nil }})
+	return err
+}
+
+// confirm deploys a program, and reports whether the deploy asked.
+func (o *owner) confirm(source string) (asked bool) {
+	next := o.checked(source, false)
+	_, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: next}, nil, nil)
+	o.replace(next)
+	return rejection != nil
+}
+
+// The tests below are for journal/bugs/deploy-and-effect-disagree.md.
+
+// An action goes out whole, to wherever its block now sends, unless a deploy has asked. Each pair of edits is tried.
+func TestARequestGoesOutAsItWasMadeUnlessADeployHasAsked(t *testing.T) {
+	t.Parallel()
+	const first = `input "in" { type = { ml = int } }; variable "unit" { start = "ml" };
+		http "it" {; from = in; url = "URL/a"; method = "PUT"; query = { unit = unit }; headers = { "X-Door" = "garage" }; body = value;}`
+	says := [][]string{
+		{`"garage"`, `"front"`}, {`"garage"`, `"${value.ml}"`}, {"body = value", `body = "${value.ml}"`}, {"{ unit = unit }", "{ in = unit }"},
+		{"headers = {", `headers = { "Content-Type" = "application/x-www-form-urlencoded",`},
+	}
+	goes := [][]string{{"/a", "/b"}, {"PUT", "POST"}}
+	edits := slices.Concat(says, goes, [][]string{{"ml = int", "ml = float"}})
+	var got string
+	server := rig.Serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		got = fmt.Sprint(r.URL.RawQuery, " ", r.Header["X-Door"], r.Header["Content-Type"], string(body))
+	})
+	for pair := range len(edits) * len(edits) {
+		source := strings.Replace(first, "URL", server.URL, 1)
+		o, asked, reworded, moved := newOwner(t, source), false, false, false
+		o.tellLater("in", `{"ml":1}`)
+		for _, i := range slices.Compact([]int{pair / len(edits), pair % len(edits)}) {
+			source = strings.Replace(source, edits[i][0], edits[i][1], 1)
+			asked, reworded, moved = o.confirm(source) || asked, reworded || i < len(says), moved || i >= len(says) && i < len(says)+len(goes)
+		}
+		got = ""
+		err := o.act(t, "it")
+		if want := `unit=ml [garage] [application/json]{"ml":1}`; asked != (reworded && moved) || asked != (err != nil) || !asked && got != want {
+			t.Errorf("asked is %v, the error %v and the request %q, under %s", asked, err, got, source)
+		}
+	}
+}
+
+func TestADeployAsksOnlyWhileActionsOfAnEarlierMakerAreHeld(t *testing.T) {
+	o := newOwner(t, lampAndValve)
+	o.tellLater("dark", "true")
+	o.tellLater("dark", "true")
+	o.put(editedLampAndValve([]string{"cellar", "garden"}))
+	o.tellLater("dark", "true")
+	moved := editedLampAndValve([]string{"cellar", "garden"}, movesValve)
+	o.endAction("valve", 1, 1)
+	o.asks(moved, "valve")
+	o.endAction("valve", 2)
+	o.asks(moved, "valve") // for the doubt
+	o.command(record.Command{Settle: &record.Settle{Component: "valve", First: 1, Last: 1, Verdict: record.Retry}})
+	o.endAction("valve", 3)
+	o.asks(moved, "valve") // for its copy
+	o.tellLater("dark", "true")
+	o.endAction("valve", 4)
+	o.asks(moved, "")
+}
+
+func TestAnotherCommandTakesWaitingArgumentsThatWereCheckedAlike(t *testing.T) {
+	const source = `input "in" { type = string }; variable "volume" { start = 5 }; exec "it" {; from = in; command = %s; args = [value, "${volume}"];}`
+	for command, asks := range map[string]bool{`["echo", "new", "--"]`: false, `["echo", "new"]`: true} {
+		o := newOwner(t, fmt.Sprintf(source, `["echo", "old", "--"]`))
+		o.tellLater("in", `"-n"`)
+		asked := o.confirm(fmt.Sprintf(source, command))
+		if err := o.act(t, "it"); asked != asks || asks != strings.Contains(fmt.Sprint(err), "an edit has changed both") {
+			t.Errorf("for %s, asked is %v and the error %v", command, asked, err)
+		}
+	}
+}
+
+func TestADeployAsksBeforeAFileWrapsLinesThatWereMadeBare(t *testing.T) {
+	const source = `input "in" { type = string }; file "it" {; from = in; path = "log"; %s}`
+	o := newOwner(t, fmt.Sprintf(source, "line = value;"))
+	o.tellLater("in", `"a"`)
+	o.asks(fmt.Sprintf(source, ""), "it")
 }

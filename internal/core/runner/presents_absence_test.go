@@ -181,3 +181,33 @@ func TestAPresentValuePassesValuesThatAreStuckBeforeAWindow(t *testing.T) {
 		o.shows("out", "[99] [1]")
 	}
 }
+
+// See journal/bugs/second-deploy-arms-the-past.md.
+func TestLaterDeploysJudgeNoWaitingValueByALaterSetting(t *testing.T) {
+	const base = `input "door" { type = int }; changed "opened" { from = door };`
+	for kind, c := range map[string]struct{ block, want string }{
+		"gate":    {`gate "it" {; from = opened; by = armed;}; output "out" { from = it };`, "3"},
+		"combine": {`combine "it" {; from = { door = opened, armed = armed }; start = { armed = false };}; map "signed" {; from = it; to = value.armed ? value.door : -value.door;}; output "out" { from = signed };`, "-9 -1 -2 2 3"},
+	} {
+		for deploys := 1; deploys <= 3; deploys++ {
+			t.Run(fmt.Sprint(kind, deploys), func(t *testing.T) {
+				withAndWithout(t, "it", func(t *testing.T, away string) {
+					o, alarm := newOwner(t, base), base+`input "armed" { type = bool };`+c.block
+					o.tellLater("door", "9")
+					o.sleep(away)
+					o.put(alarm)
+					o.tellLater("door", "1", "2")
+					o.tellLater("armed", "true")
+					o.tellLater("door", "3")
+					for i := range deploys {
+						alarm += fmt.Sprintf(`input "unrelated%d" { type = int };`, i)
+						o.asks(alarm, "")
+						o.put(alarm)
+					}
+					o.sleep("")
+					o.shows("out", c.want)
+				})
+			})
+		}
+	}
+}

@@ -29,6 +29,9 @@ type Edit struct {
 	Widens bool `json:"widens,omitempty" since:"5"`
 	// Once leaves a kept slot as it is, if its value has passed a block that reads variables. Those may have changed since.
 	Once bool `json:"once,omitempty" since:"6"`
+	// Follows gives a component that has yet to run no present value on a connection that it had and is owed none on,
+	// since all that has come there since still waits for it.
+	Follows bool `json:"follows,omitempty" since:"7"`
 	// ZoneRules is the TZif file of the Zone that its States have, so that every host migrates alike.
 	ZoneRules []byte `json:"zone_rules,omitempty" since:"5"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
@@ -78,9 +81,11 @@ type StateEdit struct {
 	Starts string `json:"starts,omitempty"`
 	// Hears is set for an edited source that still hears all that it did, so that its last value stands.
 	Hears bool `json:"hears,omitempty"`
-	// Reworded is set for an effect whose actions are made by other expressions, and Readdressed if they also go elsewhere.
+	// Reworded is set for an effect whose actions are made by other expressions, and Readdressed if it refuses those of the last block.
 	Reworded    bool `json:"reworded,omitempty" since:"5"`
 	Readdressed bool `json:"readdressed,omitempty" since:"6"`
+	// Remaking is set for an effect whose fingerprints change. It takes the place of Readdressed.
+	Remaking *Remaking `json:"remaking,omitempty" since:"7"`
 	// PlainReworded is only in the deploys of an earlier release.
 	PlainReworded bool `json:"plain_reworded,omitempty" since:"5"`
 	// Holding is set if the deploy changes it.

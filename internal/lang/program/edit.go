@@ -28,6 +28,9 @@ const inTurnSince = 5
 // onceSince is the first whose Bodies all know shape.Edit.Once and shape.StateEdit.Readdressed.
 const onceSince = 6
 
+// followsSince is the first whose Bodies all know shape.Edit.Follows and shape.StateEdit.Remaking.
+const followsSince = 7
+
 // Deployed is a program that is running, with the components that Load built for it.
 type Deployed struct {
 	Components []shape.Component
@@ -48,7 +51,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	}
 	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, Counted: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
 	edit.InTurn, edit.Widens = next.Language >= inTurnSince, next.Language >= inTurnSince
-	edit.Once = next.Language >= onceSince
+	edit.Once, edit.Follows = next.Language >= onceSince, next.Language >= followsSince
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
 	}
@@ -75,6 +78,9 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		after := &next.Components[c]
 		e := editor{
 			outline: o, before: &from.Components[old], after: after, running: from.instance(old), back: back,
+			retyped: !slices.EqualFunc(from.Components[old].From, after.From, func(a, b shape.Link) bool {
+				return from.Components[a.Component].Ports[a.Port].Type == next.Components[b.Component].Ports[b.Port].Type
+			}),
 			sources: func() map[string]string { return from.slotSources(next.Components, was, c) },
 			built: sync.OnceValue(func() *declaration {
 				fresh := declared()[after.Name].again()
@@ -89,7 +95,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		o.attempt(func() {
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
-			state.Reworded, state.Readdressed = e.reworded()
+			e.noteRewording(&state)
 			gaps := e.gaps(from.Bookmarks[e.before.Name])
 			if len(gaps) > 0 && e.before.Config == e.after.Config { // The note starts it anew.
 				state.Note = cmp.Or(state.Note, "an earlier edit takes effect")
@@ -192,6 +198,8 @@ type editor struct {
 	back, recast bool
 	built        func() *declaration
 	sources      func() map[string]string
+	// retyped is set if it reads other types.
+	retyped bool
 	// formerZone is that of the deployed program, if it cannot be used.
 	formerZone string
 }
@@ -309,22 +317,32 @@ func (e editor) gaps(bookmark string) []shape.Leftover {
 	return []shape.Leftover{{Component: e.before.Name, Risk: risk, Remedy: remedy}}
 }
 
-// reworded gives the fields of shape.StateEdit by that name.
-func (e editor) reworded() (reworded, readdressed bool) {
+// noteRewording says what becomes of an effect's fingerprints. A Body that keeps no makers learns only of the last block's actions.
+func (e editor) noteRewording(state *shape.StateEdit) {
 	type worded interface {
-		Fingerprints() (expressions string, address int64)
+		Fingerprints() (expressions string, own shape.Maker, all shape.Makers)
 	}
 	before, tells := e.running.Effect.(worded)
-	if !tells || e.language < inTurnSince || e.before.Kind != e.after.Kind || e.before.Config == e.after.Config {
-		return false, false
+	if !tells || e.language < inTurnSince || e.before.Kind != e.after.Kind {
+		return
+	}
+	said, was, were := before.Fingerprints()
+	if e.before.Config == e.after.Config && !e.retyped && (was == were.Whole) == (e.language >= followsSince) {
+		return
 	}
 	after, tells := e.built().instance.Effect.(worded)
 	if !tells {
-		return false, false
+		return
 	}
-	said, went := before.Fingerprints()
-	says, goes := after.Fingerprints()
-	return said != says, said != says && went != goes && e.language >= onceSince
+	says, is, are := after.Fingerprints()
+	state.Reworded = said != says && e.before.Config != e.after.Config
+	switch {
+	case was == is && were == are:
+	case e.language >= followsSince:
+		state.Remaking = &shape.Remaking{Was: was, Is: are}
+	case e.language >= onceSince:
+		state.Readdressed = are.Refuse(was)
+	}
 }
 
 // grown reports whether a standard device has other types than before. Those depend on the language alone.

@@ -33,6 +33,9 @@ type call struct {
 // Postpone implements resident.Postponer.
 func (c *call) Postpone() { c.postponed = true }
 
+// Rehearses tells an effect that its actions are only looked at.
+func (*call) Rehearses() {}
+
 func (m *machine) call(index int, run func(component.Context) error) {
 	m.perform(&call{component: index, origin: m.present()}, run)
 }

@@ -59,15 +59,15 @@ type exprTracer interface {
 	TraceExprs(func(string) (trace, gist io.Writer))
 }
 
-// Recipe fingerprints the expressions that make an effect's orders. Its gist is for stamps.
+// Recipe fingerprints the expressions that make an effect's orders. Its gist leaves out their types, and Fixed has what Fix notes.
 type Recipe struct {
 	hash.Hash
-	Gist hash.Hash
+	Gist, Fixed hash.Hash
 }
 
 // RecipeOf fills a recipe as b goes on to compile those.
 func RecipeOf(b component.Builder) Recipe {
-	r := Recipe{sha256.New(), sha256.New()}
+	r := Recipe{sha256.New(), sha256.New(), sha256.New()}
 	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute == "emit" {
 			return io.Discard, io.Discard
@@ -78,8 +78,10 @@ func RecipeOf(b component.Builder) Recipe {
 	return r
 }
 
-// Wording tells a deploy whether it edits an effect's expressions.
-func (r Recipe) Wording() string { return string(r.Gist.Sum(nil)) }
+// Fix notes constants that decide what an order says, or how its text is to be read.
+func (r Recipe) Fix(constants ...any) {
+	_, _ = fmt.Fprintf(r.Fixed, "%q", constants) // a hash never fails
+}
 
 // value returns the value, as one of type to. The cause may be nil.
 func (c *Cause) value(to *component.Type) (v component.Value, err error) {

@@ -58,6 +58,7 @@ func (c Content) Frame(recipe Recipe, constants ...any) int64 {
 	if c.Binary {
 		constants = append(constants, "bytes")
 		_, _ = fmt.Fprint(recipe, "bytes") // a hash never fails
+		recipe.Fix("bytes")
 	}
 	return FrameOf(constants...)
 }

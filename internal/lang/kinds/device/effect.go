@@ -1,16 +1,15 @@
 package device
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Actor is the half of an effect that touches the world. Its orders have type O.
@@ -25,12 +24,18 @@ type Effect[O any] struct {
 	Actor[O]
 	// Prepare turns a value into an order, which is saved before it is carried out.
 	Prepare func(at Moment, v component.Value) (O, error)
-	// From is the type of those values, and Frame stands for the constants that Perform joins to an order.
-	From  *component.Type
-	Frame int64
-	// Recipe stands for the expressions in Prepare. It is nil if Prepare also depends on the frame.
-	Recipe  []byte
-	Wording string
+	// Complete, if it is set, adds the block's constants to an order. Before version 7, Perform joined them to it instead,
+	// and Borrows stands for them.
+	Complete func(*O)
+	Borrows  int64
+	// From is the type of those values, and Recipe stands for what Prepare and Complete make of them.
+	From   *component.Type
+	Recipe Recipe
+	// FormerlyUnsigned is set if orders kept no Recipe before version 7.
+	FormerlyUnsigned bool
+	// Frame stands for where orders go, and how Perform reads them. From version 7 on, Address does, if it is set.
+	Frame   int64
+	Address []any
 	// Answers is nil if the component emits nothing.
 	Answers *Answers
 	// Repeatable is the default of that attribute.
@@ -50,24 +55,25 @@ type Effect[O any] struct {
 	readsVariables bool
 	// keptRecipe is the Recipe as such an order keeps it, and shortRecipe as any other does.
 	keptRecipe, shortRecipe []byte
+	// wording, maker and makers are its Fingerprints.
+	wording string
+	maker   shape.Maker
+	makers  shape.Makers
 }
-
-// shortRecipeBytes is how much of its Recipe most orders keep. A host of version 5 needs all of it in the others.
-const shortRecipeBytes = 8
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
+	e.readsVariables = b.(Variables).ReadsVariables()
+	if e.sign(b); b.Language() < wholeSince {
+		e.Complete = nil
+	}
 	e.orders, e.said, e.expiry = orderForm[O](b), formWithout[O]("cause", "headers", "request"), Span(b, "expiry", 0)
-	e.claimsAhead, e.readsVariables = component.Optional(b, "claim_ahead", false), b.(Variables).ReadsVariables()
+	e.claimsAhead = component.Optional(b, "claim_ahead", false)
 	spec := component.EffectSpec{Actions: e.orders.saved, Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
 	firstInbox := ""
 	if e.Answers != nil {
 		spec.Results, firstInbox = e.Answers.Reader.messages.saved, formerMessages.saved.String()
 	}
-	if e.keptRecipe = e.Recipe; e.Answers != nil && b.Language() >= stampedRecipesSince {
-		e.keptRecipe = stampedRecipe(e.Recipe, e.Answers.Reader.Stamp)
-	}
-	e.shortRecipe = e.keptRecipe[:len(e.keptRecipe)-max(len(e.Recipe)-shortRecipeBytes, 0)]
 	b.(describer).FirstTypes(firstInbox, formerOrders[O]().saved.String())
 	b.(describer).Shape().LineField = e.LineField
 	b.Effect(e, spec)
@@ -95,6 +101,9 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 	if err != nil {
 		return err
 	}
+	if e.Complete != nil && !isRehearsal(ctx) {
+		e.Complete(&order)
+	}
 	if origin := originOf(&order); origin != nil {
 		if origin.Cause = e.causeOf(ctx.Now(), v); e.orders.isFormer() {
 			*origin = origin.folded()
@@ -107,7 +116,7 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 }
 
 func (e *Effect[O]) causeOf(now time.Time, v component.Value) *Cause {
-	c := &Cause{Now: now.UnixNano(), Frame: e.Frame, Recipe: &e.shortRecipe}
+	c := &Cause{Now: now.UnixNano(), Frame: e.maker.Goes, Recipe: &e.shortRecipe}
 	if data := e.From.Append(nil, v); len(data) <= carriedBytes || e.Answers != nil && e.Answers.usesRequest {
 		c.Type, c.Value = new(e.From.String()), &data
 	}
@@ -174,42 +183,6 @@ func (e *Effect[O]) wouldMake(cause *Cause) (order O, known bool) {
 	order, err = e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
 	return order, err == nil
 }
-
-var errMixed = errors.New("an edit has changed both what the action says and where it goes, so it was not carried out")
-
-// makerOf returns the stamp of the block that made an order, or nil if that is as good as this one. An order is final,
-// and an edit changes only where it goes. So one that this block would neither make nor send to the same place is refused.
-// See journal/bugs/waiting-action-mixes-programs.md.
-func (e *Effect[O]) makerOf(order O, cause *Cause) (older *Stamp, _ error) {
-	if cause == nil || cause.isBare() {
-		return nil, nil
-	}
-	recipe, older := cause.recipe()
-	if len(recipe) > 0 && bytes.HasPrefix(e.Recipe, recipe) {
-		return nil, nil
-	}
-	if !e.readsVariables {
-		own, known := e.wouldMake(cause)
-		if known && e.areSame(own, order) {
-			return nil, nil
-		} else if known && older == nil {
-			older = &unknownStamp
-		}
-	}
-	if cause.Frame != e.Frame {
-		return nil, errMixed
-	}
-	return older, nil
-}
-
-func (e *Effect[O]) areSame(a, b O) bool {
-	first, err := e.orders.encode(a)
-	second, other := e.orders.encode(b)
-	return err == nil && other == nil && first.Equal(second)
-}
-
-// Fingerprints tell a deploy what it edits.
-func (e *Effect[O]) Fingerprints() (expressions string, address int64) { return e.Wording, e.Frame }
 
 func (e *Effect[O]) Expiry() time.Duration { return e.expiry }
 

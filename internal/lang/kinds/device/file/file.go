@@ -46,7 +46,8 @@ func Build(b component.Builder) component.Processor {
 	if !w.stamped {
 		w.line = device.ContentOf(b, device.ValueOr(b, "line", from))
 	}
-	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil), Wording: recipe.Wording()}
+	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe}
+	e.Address = []any{fmt.Sprint(e.Frame, w.stamped)}
 	e.Prepare = func(at device.Moment, v component.Value) (entry, error) {
 		text, err := w.line.Render(at, v)
 		return entry{Line: text}, err

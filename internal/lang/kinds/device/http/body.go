@@ -100,6 +100,12 @@ func (b body) unwrap(text string) (string, error) {
 	return b.Unwrap(text)
 }
 
+// form says how unwrap and nameBoundary read an order's body.
+func (b body) form() string {
+	name, _ := htmlindex.Name(b.charset.Encoding) // UTF-8 may have none
+	return fmt.Sprint(name, b.Binary, b.multipart)
+}
+
 // nameBoundary completes the Content-Type of a multipart body, whose first line has its boundary.
 func (b body) nameBoundary(header http.Header, sent string) {
 	if b.multipart {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -84,12 +85,50 @@ func (h headers) compute(at device.Moment, v component.Value) (*map[string]strin
 	return &texts, nil
 }
 
-// set adds the block's headers to a request's.
-func (h headers) set(header http.Header, s *device.Secrets, computed map[string]string) error {
-	for _, texts := range []map[string]string{h.constant, computed} {
-		for name, text := range texts {
-			header.Set(name, text)
+// split returns the constant headers that are part of what a request says, and those that are part of where it goes.
+func (h headers) split() (said, routing map[string]string) {
+	said, routing = map[string]string{}, map[string]string{}
+	for name, text := range h.constant {
+		if slices.Contains(framing, http.CanonicalHeaderKey(name)) {
+			routing[name] = text
+		} else {
+			said[name] = text
 		}
+	}
+	return said, routing
+}
+
+// defaultType is no header's name. An order that has all its headers keeps under it the Content-Type that goes if they state none.
+const defaultType = ""
+
+// complete adds a block's constant headers to those that it has computed.
+func complete(computed *map[string]string, said map[string]string, contentType string) *map[string]string {
+	all := map[string]string{defaultType: contentType}
+	maps.Copy(all, said)
+	maps.Copy(all, device.OrZero(computed))
+	return &all
+}
+
+// of returns the headers of an order's request, as constants, and its default type. An order that lacks some gets the block's.
+func (h headers) of(ordered *map[string]string, blocksType string) (_ headers, contentType string) {
+	contentType, whole := device.OrZero(ordered)[defaultType]
+	said, all := h.split()
+	if !whole {
+		contentType = blocksType
+		maps.Copy(all, said)
+	}
+	for name, text := range device.OrZero(ordered) {
+		maps.DeleteFunc(all, func(other, _ string) bool { return !whole && strings.EqualFold(name, other) })
+		all[name] = text
+	}
+	delete(all, defaultType)
+	return headers{constant: all, secret: h.secret}, contentType
+}
+
+// set adds the constant and secret headers to a request's.
+func (h headers) set(header http.Header, s *device.Secrets) error {
+	for name, text := range h.constant {
+		header.Set(name, text)
 	}
 	for _, name := range slices.Sorted(maps.Keys(h.secret)) {
 		secret, err := s.Get(h.secret[name])

@@ -78,7 +78,7 @@ type call struct {
 	Query map[string]string
 	Title string
 	Body  string
-	// Headers are those that the block computes, if it has any.
+	// Headers are those that the block computes, if it has any, and from version 7 on all that complete adds.
 	Headers *map[string]string
 	provenance
 }
@@ -160,7 +160,15 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 	if answers != nil {
 		answers.ComeFrom(e.recipe, e.url, e.urlSecret, e.method, e.headers.constant, e.headers.secret, e.body.contentType)
 	}
-	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Wording: e.recipe.Wording(), Prepare: func(at device.Moment, v component.Value) (c call, err error) {
+	said, routing := e.headers.split()
+	e.recipe.Fix(said, e.body.contentType, e.body.form())
+	effect := &device.Effect[call]{
+		Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Recipe: e.recipe, Frame: frame,
+		Address: []any{e.url, e.urlSecret, e.method, routing, e.headers.secret, e.login.username, e.login.passwordSecret, e.body.form()},
+		Borrows: device.FrameOf(said, e.body.contentType),
+	}
+	effect.Complete = func(c *call) { c.Headers = complete(c.Headers, said, e.body.contentType) }
+	effect.Prepare = func(at device.Moment, v component.Value) (c call, err error) {
 		if c.Path, err = path(at, v); err != nil {
 			return c, err
 		}
@@ -181,7 +189,8 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 		}
 		c.Body, err = e.body.Render(at, v)
 		return c, err
-	}}).Declare(b)
+	}
+	return effect.Declare(b)
 }
 
 func (e *endpoint) target(s *device.Secrets) (*url.URL, error) {
@@ -218,13 +227,14 @@ func (e *endpoint) request(ctx context.Context, s *device.Secrets, c call) (*htt
 	if request.URL.User, err = e.login.user(s, u.User); err != nil {
 		return nil, err
 	}
-	if e.body.contentType != "" {
-		request.Header.Set("Content-Type", e.body.contentType)
+	stated, contentType := e.headers.of(c.Headers, e.body.contentType)
+	if contentType != "" {
+		request.Header.Set("Content-Type", contentType)
 	}
 	if c.Title != "" {
 		request.Header.Set("Title", mime.BEncoding.Encode("utf-8", c.Title))
 	}
-	if err = e.headers.set(request.Header, s, device.OrZero(c.Headers)); err != nil {
+	if err = stated.set(request.Header, s); err != nil {
 		return nil, err
 	}
 	e.body.nameBoundary(request.Header, c.Body)
@@ -302,7 +312,8 @@ func (e *endpoint) attempt(ctx context.Context, caller *caller, s *device.Secret
 	request.Header.Set("Bodyline-Body", s.Site.Body())
 	request.Header.Set("Bodyline-Epoch", strconv.FormatUint(action.Epoch, 10))
 	request.Header.Set("Bodyline-Seq", strconv.FormatUint(action.Seq, 10))
-	e.headers.respell(request.Header)
+	stated, _ := e.headers.of(c.Headers, "")
+	stated.respell(request.Header)
 
 	// The bare transport follows no redirect, which would take the secrets elsewhere.
 	response, err := caller.RoundTrip(request)

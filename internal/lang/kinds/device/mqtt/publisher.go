@@ -61,7 +61,7 @@ func BuildOut(b component.Builder) component.Processor {
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
 	return (&device.Effect[publication]{
 		Actor: p, Prepare: prepare, Repeatable: p.retain, AtOnce: device.Parallel(b),
-		From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil), Wording: recipe.Wording(),
+		From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe,
 	}).Declare(b)
 }
 

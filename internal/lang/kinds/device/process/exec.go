@@ -40,9 +40,13 @@ func BuildExec(b component.Builder) component.Processor {
 	if c.stdin.Render = device.Blank; b.Has("stdin") {
 		c.stdin = device.ContentOf(b, device.ValueOr(b, "stdin", from))
 	}
+	if b.Has("args") && !takesAnyArgument(c.Argv) { // No order may reach a command that it was not checked for.
+		recipe.Fix(options)
+		_, _ = fmt.Fprintf(recipe, "%q", options) // a hash never fails
+	}
 	answers := device.NewAnswers(b, from)
 	answers.ComeFrom(recipe, c.Argv, c.SecretEnv)
-	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Wording: recipe.Wording(), Prepare: func(at device.Moment, v component.Value) (order Invocation, err error) {
+	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Recipe: recipe, FormerlyUnsigned: true, Prepare: func(at device.Moment, v component.Value) (order Invocation, err error) {
 		if order.Args, err = args(at, v); err != nil {
 			return order, err
 		}
@@ -59,10 +63,12 @@ func BuildExec(b component.Builder) component.Processor {
 
 var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
 
-// strayOption finds an argument by which whoever sent the value could steer the program. A shell
-// passes its arguments to its script.
+// takesAnyArgument reports whether a command takes none for an option. A shell passes them to its script.
+func takesAnyArgument(argv []string) bool { return slices.Contains(argv, "--") || runsShell(argv) }
+
+// strayOption finds an argument by which whoever sent the value could steer the program.
 func strayOption(argv, allowed, args []string) (option string, found bool) {
-	if slices.Contains(argv, "--") || runsShell(argv) {
+	if takesAnyArgument(argv) {
 		return "", false
 	}
 	for _, arg := range args {
