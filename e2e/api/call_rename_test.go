@@ -42,7 +42,7 @@ output "tickets" {
 	}
 	for _, edit := range [][3]string{{"order", "", "other"}, {"buy", `renamed_from = "order"`, "other"}, {"buy", "", "other"}, {"book", `renamed_from = "buy"`, "order"}} {
 		input := edit[0]
-		d.Deploy(fmt.Sprintf(source, input, edit[1], edit[2]))
+		d.Do("deploy", Write(t, "program.hcl", fmt.Sprintf(source, input, edit[1], edit[2])), "--discard", "order") // for its hook token
 		post("call/"+input, app.Token, "a", `{"seats":2}`, `"sold":2}`)
 		if input != "buy" {
 			hook := Fetch[bodyline.Token](t, "token", "issue", input, "--role", "hook", "--dir", d.Dir)
@@ -60,17 +60,18 @@ func TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName(t *testing.T) {
 	pi, laptop := WithLaptop(t)
 	hook := HookAt(laptop)
 	pi.Impose("link", "300ms") // The laptop hears of the deploy only once it has the request.
-	pi.Deploy(`input "back" {
+	pi.Do("deploy", "--discard", "in", Write(t, "program.hcl", `input "back" {
   type         = int
   renamed_from = "in"
 }
 input "in" { type = int }
 output "out" { from = back }
-output "new" { from = in }`)
-	if status, content := postKeyedSeven(t, hook); status != 200 && status < 500 {
+output "new" { from = in }`))
+	if status, content := postKeyedSeven(t, hook); status != 401 && status < 500 { // Its token has ended.
 		t.Errorf("the first try was answered %d: %s", status, content)
 	}
 	pi.Impose("link", "0ms")
+	hook.Token = newHookToken(pi)
 	Eventually(t, "the repeat is saved", func() bool { status, _ := postKeyedSeven(t, hook); return status == 200 })
 	pi.Send("in", "9")
 	Values(t, pi.Dir, "new", "7", "9")
@@ -86,10 +87,13 @@ func TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys(t *testing.T) {
 	hook := HookAt(pi)
 	postKeyedSeven(t, hook)
 	Values(t, pi.Dir, "out", "7")
-	pi.Deploy(`input "unrelated" { type = int }`) // Or the next would count as a rename back.
+	pi.Do("deploy", Write(t, "program.hcl", `input "unrelated" { type = int }`), "--discard", "in") // Or the next would count as a rename back.
 	pi.Deploy(first)
 	pi.Deploy(first + `input "in" { type = int }` + out)
-	postKeyedSeven(t, hook)
+	hook.Token = newHookToken(pi)
+	if status, content := postKeyedSeven(t, hook); status != 200 {
+		t.Errorf("the repeat was answered %d: %s", status, content)
+	}
 	pi.Send("in", "9")
 	if strings.TrimSpace(pi.Do("recv", "out", "--count", "1")) == "7" {
 		t.Error("the repeat entered again")
@@ -101,4 +105,8 @@ func postKeyedSeven(t *testing.T, hook Caller) (status int, content string) {
 	_, err := fmt.Fprintf(w, "POST /v1/hook/in?value=7&token=%s HTTP/1.1\r\nHost: body\r\nIdempotency-Key: a\r\n\r\n", hook.Token)
 	Must(t, err)
 	return w.Answer()
+}
+
+func newHookToken(d *Device) string {
+	return Fetch[bodyline.Token](d.T, "token", "issue", "in", "--role", "hook", "--dir", d.Dir).Token
 }

@@ -49,6 +49,6 @@ func TestAWebhookFollowsADeployAtOnce(t *testing.T) {
 	pi.Deploy(`input "in" { type = float }`)
 	hook.Expect("GET /v1/hook/in?value=1.5", "", 200, "saved")
 	hook.Expect("GET /v1/hook/in?value=2", "", 200, "saved")
-	pi.Deploy("input \"other\" {\n type = float\n renamed_from = \"in\"\n}")
+	pi.Do("deploy", Write(t, "program.hcl", "input \"other\" {\n type = float\n renamed_from = \"in\"\n}"), "--discard", "in")
 	hook.Expect("GET /v1/hook/in?value=3", "", 400, "")
 }

@@ -19,6 +19,18 @@ No rollback gives a name back, so the deploy asks first.
 Narrowing the saved token was not enough. A session kept the scope that it had been admitted with, so it now asks the view at each request, and whenever a stream that it follows gets values under a new view.
 A host may also be behind the deploy, so the leader repeats the check when a sender or reader is opened.
 
-A `hook` token still goes by its input's name. That name is in the device's address, and the owner hears of webhooks for a renamed input only because its token is still good. The deploy says when a new input gets one.
-
 **Tests.** `TestATokenDoesNotCoverWhatLaterTakesItsName`, `TestATokenWorksAgainOnceARenameIsUndoneUnlessAnotherTookTheName` and `TestAHostThatIsBehindLetsNoTokenSendToANewcomer` failed before.
+
+## Hook tokens
+
+**Found by** an independent tester (a model), as a household, and by a review of the known limits.
+
+**How it showed.** A deploy renamed the input of a doorbell's webhook and said only "renamed". The next ring was refused. And a new input that took the name could be sent to with the old token.
+
+**Cause.** A `hook` token went by its name alone, and the deploy noted only that an input gained one.
+
+**Fix.** The deploy asks before such an input is renamed or removed. From language 7 the token notes where its input has gone, and ends when that is removed or another takes the name.
+It outlives a rename, since the owner hears of refused webhooks only while their token is good, and it works again if the rename is undone. It cannot follow the rename, since the name is in the device's address.
+A token that is issued ahead of its input still goes to the first that has the name, and the deploy says so. One whose input went before version 7 looks the same.
+
+**Test.** `TestAHookTokenStaysWithItsInputAndADeployAsksBeforeCuttingItOff` failed before.

@@ -79,6 +79,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	noteTightQuotas(&t.Metadata, &listed, k)
 	noteWideStates(t.Saved(), &listed, k)
 	noteLeftovers(&t.Metadata, &listed, k)
+	noteReplays(&listed, k)
 	noteTokens(&t.Metadata, &listed, k)
 	return listed.changes
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -13,12 +12,9 @@ import (
 
 // This file asks about what a deploy would do outside the program: to entities at a broker, and to the tokens that apps hold.
 
-// hookRole is that of a token whose name is its input's.
-const hookRole = "hook"
-
 func mayLeaveBehind(b *judge.Metadata, program *shape.Program) bool {
-	return len(b.EditOf(program).Leftovers) > 0 ||
-		slices.ContainsFunc(b.View.Tokens, func(t view.Token) bool { return t.Scope != nil || t.Role == hookRole })
+	return len(b.EditOf(program).Leftovers)+len(b.EditOf(program).Replays) > 0 ||
+		slices.ContainsFunc(b.View.Tokens, func(t view.Token) bool { return t.Scope != nil || t.Role == judge.HookRole })
 }
 
 // ofOld returns the change of a component by its name in the old program, until the list's next call.
@@ -56,9 +52,8 @@ func hasSaidAll(b *judge.Metadata, c int) bool {
 func noteTokens(b *judge.Metadata, listed *changeList, k *judge.Carry) {
 	narrow := b.Narrowing(k)
 	for _, token := range b.View.Tokens {
-		if token.Role == hookRole && takesName(b, k, token.Name) {
-			change := listed.of(token.Name)
-			change.Notes = append(change.Notes, "the hook token that has this name can send to it")
+		if token.Role == judge.HookRole {
+			noteHook(b, listed, k, token)
 		}
 		if token.Scope == nil {
 			continue
@@ -80,12 +75,20 @@ func noteTokens(b *judge.Metadata, listed *changeList, k *judge.Carry) {
 	}
 }
 
-// takesName reports whether a deploy gives a name to an input that did not have it.
-func takesName(b *judge.Metadata, k *judge.Carry, name string) bool {
-	c, exists := k.Graph.Index(name)
-	if !exists || !k.Graph.Components[c].TakesSends() {
-		return false
+// noteHook asks before a device's webhook is cut off, or its token ends.
+func noteHook(b *judge.Metadata, listed *changeList, k *judge.Carry, token view.Token) {
+	fate := b.HookFate(k, token)
+	if fate.Was == token.Name && fate.Is != token.Name {
+		change := listed.ofOld(token.Name)
+		change.Discards = append(change.Discards, "the right of its hook token to send to it, so its device needs a new token and address")
 	}
-	old := k.Components[c]
-	return old == graph.None || b.Graph.Components[old].Name != name || !b.Graph.Components[old].TakesSends()
+	switch {
+	case !fate.Taken:
+	case fate.Ends:
+		change := listed.of(token.Name)
+		change.Discards = append(change.Discards, "the hook token of this name, which was for another input")
+	default:
+		change := listed.of(token.Name)
+		change.Notes = append(change.Notes, "the hook token that has this name can send to it")
+	}
 }

@@ -34,7 +34,10 @@ func Changes(l *ledger.Ledger, program *shape.Program) ([]record.Change, error) 
 	unprimed := l.Unprimed()
 	listed := changeList{changes: l.NoteTooLarge(changes, k, unprimed)}
 	actions, silences := describeActions(l, k, l.PlanFor(k, unprimed)), describeSilences(l, k)
-	for c := range g.Components {
+	for c, old := range k.Components {
+		if old != graph.None && l.Graph.Components[old].Name != g.Components[c].Name && handover.Edited(&l.Graph.Components[old], &g.Components[c], edit) {
+			actions[c] = slices.Insert(actions[c], 0, "it is edited too")
+		}
 		if notes := slices.Concat(actions[c], silences[c]); len(notes) > 0 {
 			change := listed.of(g.Components[c].Name)
 			change.Notes = append(change.Notes, notes...)

@@ -38,6 +38,14 @@ type Edit struct {
 	States map[string]StateEdit `json:"states,omitempty"`
 	// Leftovers are for the leader to ask about. The judge does not read them.
 	Leftovers []Leftover `json:"leftovers,omitempty" since:"6"`
+	// So are Replays.
+	Replays []Replay `json:"replays,omitempty" since:"7"`
+}
+
+// Replay is a source that a deploy may bring retained messages. With Again, one that is gone may have read them before.
+type Replay struct {
+	Source string `json:"source"`
+	Again  bool   `json:"again,omitempty"`
 }
 
 // Leftover is something that a deploy would leave outside the Body, where no component could clear it away or fetch it.

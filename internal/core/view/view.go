@@ -166,6 +166,8 @@ type Token struct {
 	Issuer Issuer `json:"issuer,omitzero"`
 	// Offers is set for the sign-in of a screen.
 	Offers []string `json:"offers,omitempty" since:"6"`
+	// Moved is the name of a hook token's input, if that has been renamed.
+	Moved string `json:"moved,omitempty" since:"7"`
 }
 
 // Settings are the owner's choices for the whole Body.

@@ -28,7 +28,7 @@ const inTurnSince = 5
 // onceSince is the first whose Bodies all know shape.Edit.Once and shape.StateEdit.Readdressed.
 const onceSince = 6
 
-// followsSince is the first whose Bodies all know shape.Edit.Follows and shape.StateEdit.Remaking.
+// followsSince is the first whose Bodies all know shape.Edit.Follows and Replays, and shape.StateEdit.Remaking.
 const followsSince = 7
 
 // Deployed is a program that is running, with the components that Load built for it.
@@ -121,14 +121,18 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			edit.States[name] = shape.StateEdit{Type: instance.State.String(), Spent: next.Language >= withdrawnSince && from.servesEntity(name)}
 		}
 	}
+	build := func(c int) *component.Instance {
+		fresh := declared()[next.Components[c].Name].again()
+		o.build(fresh)
+		return &fresh.instance
+	}
 	if next.Language >= withdrawnSince {
 		o.attempt(func() {
-			edit.Leftovers = append(edit.Leftovers, from.leftovers(next.Components, was, func(c int) entity {
-				fresh := declared()[next.Components[c].Name].again()
-				o.build(fresh)
-				return entityOf(&fresh.instance)
-			})...)
+			edit.Leftovers = append(edit.Leftovers, from.leftovers(next.Components, was, func(c int) entity { return entityOf(build(c)) })...)
 		})
+	}
+	if next.Language >= followsSince && len(from.Components) > 0 {
+		o.attempt(func() { edit.Replays = from.replays(next.Components, was, edit, back, build) })
 	}
 	return edit, o.mistakes.tidy()
 }

@@ -51,6 +51,11 @@ func BuildIn(b component.Builder) component.Processor {
 	return s
 }
 
+// Subscription tells a deploy what it reads, and whether any retained messages count.
+func (s *subscriber) Subscription() (filters []string, retained bool) {
+	return s.filters, s.retained != "ignore"
+}
+
 // LegacyFill is that of its Reader.
 func (s *subscriber) LegacyFill() string { return s.reader.LegacyFill() }
 
