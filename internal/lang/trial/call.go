@@ -138,6 +138,9 @@ func (c *call) put(port int, of *component.Type, v component.Value) {
 		if seen, watched := c.seen[on]; watched {
 			c.seen[on] = append(seen, v)
 		}
+		if port == outbox && c.program.Components[c.component].Broker != nil {
+			c.publish(v)
+		}
 		for branch, r := range c.readers[on] {
 			d := delivery{reader: r, value: v, origin: origin}
 			if c.away != nil {

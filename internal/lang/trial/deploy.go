@@ -107,6 +107,7 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 			m.call(c, beginner.Begin)
 		}
 	}
+	m.inheritRetained(&old, change.Was)
 	return m.advance(m.now)
 }
 

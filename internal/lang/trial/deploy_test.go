@@ -47,9 +47,19 @@ const (
 	readings = `send "reading" { values = [{ room = "attic", c = 25 }, { room = "den", c = 15 }, { room = "hall", c = 10 }] }; `
 )
 
+const scenes = `
+	mqtt_out "scene": from = door; topic = "scene/${value}"; retain = true
+	mqtt_in "heard": topic = "scene/+"
+	mqtt_in "other": topic = "other/+"
+`
+
 func TestEdits(t *testing.T) {
 	// Both programs begin with the house. The steps deploy the second.
 	for name, c := range map[string]struct{ before, after, steps, fails string }{
+		"the program hears what it publishes, and a new input what it has retained": {
+			before: scenes, after: scenes + `mqtt_in "late": topic = "scene/#"` + "\n" + `mqtt_in "deaf": topic = "scene/#"; retained = "ignore"`,
+			steps: `send "door" { values = ["evening", "night"] }; expect "heard" { values = ["evening", "night"] }; expect "other" { values = [] }
+				deploy {}; expect "late" { values = ["evening", "night"] }; expect "deaf" { values = [] }; expect "heard" { values = [] }`},
 		"a new reader gets each key once, and a kept one nothing": {
 			before: rooms + `output "kept": from = chilly`, after: rooms + `output "kept": from = chilly` + "\n" + `output "o": from = chilly`,
 			steps: readings + `expect "kept" { values = [{ room = "attic", on = false }, { room = "den", on = true }, { room = "hall", on = true }] }; deploy {}

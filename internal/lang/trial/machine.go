@@ -72,6 +72,10 @@ type machine struct {
 	clocks []time.Time
 	away   *absence
 
+	// arrivals and retained are the Body's broker's, oldest first.
+	arrivals []arrival
+	retained []retained
+
 	// seen gathers the values on the streams that are its keys.
 	seen   map[stream][]component.Value
 	errors []string
@@ -163,6 +167,9 @@ func (m *machine) run(until time.Time) error {
 				})
 			}
 		case m.takesTurn():
+		case len(m.arrivals) > 0 && !m.isTimerDue():
+			m.post(m.arrivals[0].input, m.arrivals[0].message)
+			m.arrivals = m.arrivals[1:]
 		case len(m.alarms) > 0 && !m.alarms[0].due.After(until):
 			m.ring(heap.Pop(&m.alarms).(alarm), false)
 		default:
@@ -172,6 +179,9 @@ func (m *machine) run(until time.Time) error {
 	}
 	return fmt.Errorf("still busy after %d calls, at %s", maxCalls, m.now.Format(time.RFC3339))
 }
+
+// isTimerDue reports whether a timer goes before what is saved now.
+func (m *machine) isTimerDue() bool { return len(m.alarms) > 0 && !m.alarms[0].due.After(m.now) }
 
 // timeFor is the time that a component sees in a call with this Now. That never goes back.
 func (m *machine) timeFor(c int, now int64) time.Time {
