@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -77,7 +76,7 @@ func TestAHookTokenStaysWithItsInputAndADeployAsksBeforeCuttingItOff(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := newOwner(t, other)
-			o.command(record.Command{Grant: &view.Token{Name: "bell", Secret: ident.Sum([]byte("s")), Role: judge.HookRole}})
+			o.command(record.Command{Grant: &view.Token{Name: "bell", Secret: ident.Sum([]byte("s")), Role: "hook"}})
 			for _, s := range append([]step{{bell + other, "", true}}, steps...) { // A token may be issued ahead of its input.
 				o.asks(s.source, s.asks)
 				if o.put(s.source); (len(o.saved.View.Tokens) == 1) != s.stays {
