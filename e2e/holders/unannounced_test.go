@@ -42,6 +42,18 @@ func TestARestartOfBothProcessesAtNightWaitsForNobody(t *testing.T) {
 	ReceiveSums(t, server.Dir, 1, 6)
 }
 
+// journal/bugs/sigterm-leaves-a-farewell.md
+func TestAPlainStopBesideTwoHoldersLeavesNoFarewell(t *testing.T) {
+	testkit.Long(t)
+	server, pi, _ := WithRemote(t)
+	time.Sleep(timing.SwapAfter) // for which a holder must have been missed
+	pi.Host.Stop()
+	SendNumbers(t, server.Dir, 4, 6)
+	server.Kill()
+	pi.Run().Await("a majority", HasMajority)
+	ReceiveSums(t, pi.Dir, 1, 6)
+}
+
 // journal/bugs/laptops-take-the-majority.md
 func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
 	if t.Parallel(); testkit.Short() {

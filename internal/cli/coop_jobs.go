@@ -58,7 +58,7 @@ func (c *coopApp) replace() *cobra.Command {
 	var removal api.Removal
 	cmd := &cobra.Command{
 		Use: "replace MEMBER NEW-NAME", Short: "Put the running host in --dir in another's place, in all its Bodies", Args: takes(2, 2),
-		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did and allowed, except exec.\nWhat the old host issued ends, as with `bodyline remove`.",
+		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did and allowed, except exec.\nIt takes over the tokens and MQTT users that the old one issued. If that was stolen, use `coop revoke`.",
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
 			identity, err := hostdir.Require(c.hostFolder())
 			if err != nil {
@@ -68,7 +68,7 @@ func (c *coopApp) replace() *cobra.Command {
 			return o.Swap(ctx, coop.Swap{Job: job, Old: args[0], Removal: removal, Heir: heir})
 		}),
 	}
-	keepTokensFlag(cmd, &removal.KeepTokens)
+	cmd.Flags().BoolVar(&removal.KeepTokens, "keep-tokens", true, "if false, end what the old host issued, which locks out the devices that use it")
 	return cmd
 }
 

@@ -67,11 +67,11 @@ func (e Enrolling) Run(ctx context.Context) (*Enrolled, error) {
 	if result.BackupKey, err = e.setBackupKey(ctx, owner); err != nil {
 		return nil, err
 	}
+	line, err := e.openLine(ctx, owner, relays, offer.Relay)
+	if err != nil {
+		return nil, err
+	}
 	if !offer.Done {
-		line, err := e.openLine(ctx, owner, relays, offer.Relay)
-		if err != nil {
-			return nil, err
-		}
 		if err := e.invite(ctx, owner, line, seated); err != nil {
 			return nil, err
 		}
@@ -110,15 +110,21 @@ func (e *Enrolling) ask(ctx context.Context, request api.HomeRequest) (*api.Home
 	return answer, nil
 }
 
-// withRelay lists the Body's relays, and the co-op's.
+// withRelay lists the Body's relays, and the co-op's. That takes the place of one with another key at its address, which has been replaced.
 func withRelay(ctx context.Context, owner *client.Client, coops string) ([]string, error) {
 	present, err := owner.Relays(ctx)
 	if err != nil {
 		return nil, err
 	}
+	offered, err := relay.Parse(coops)
+	if err != nil || len(offered) != 1 {
+		return nil, fmt.Errorf("the co-op names no usable relay: %q", coops)
+	}
 	var all []string
 	for _, r := range present.Relays {
-		all = append(all, r.Relay)
+		if named, _ := relay.Parse(r.Relay); r.Relay == coops || len(named) != 1 || named[0].Addr != offered[0].Addr {
+			all = append(all, r.Relay)
+		}
 	}
 	if !slices.Contains(all, coops) {
 		all = append(all, coops)

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
@@ -61,12 +63,15 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 				return "", err
 			}
 		}
-		c, removal := o.connect(b, old), s.Removal
+		c, removal := o.remover(s, b, old), s.Removal
 		defer c.Close()
 		// A Body of two takes three holders while it has the heir too, and goes back to what it was.
 		removal.Name, removal.Shrink = member.Name, removal.Shrink || s.Heir != nil && slices.Contains(small, b.Body)
 		removal.KeepAll = s.Heir != nil // a host that is replaced has broken, so those that it let in are not in question
-		_, err = c.Retire(ctx, removal)
+		ended, err := c.Retire(ctx, removal)
+		if err == nil && len(ended.Tokens)+len(ended.MQTTUsers) > 0 {
+			remark = strings.TrimPrefix(remark+"; these tokens and MQTT users ended with it: "+strings.Join(slices.Concat(ended.Tokens, ended.MQTTUsers), ", "), "; ")
+		}
 		return remark, err
 	})
 	if s.Heir != nil { // The heir may now be the only way to a Body.
@@ -79,6 +84,14 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 		delete(known.Leaving, job)
 		delete(known.Small, job)
 	})
+}
+
+// remover is who asks for the removal, and so takes over any tokens. With the operator, a home's devices would be locked out once that is revoked.
+func (o *Operator) remover(s Swap, b Body, old ident.Key) *client.Client {
+	if s.Heir != nil && s.Removal.KeepTokens {
+		return ashost.Connect(s.Heir.Identity, b.Body)
+	}
+	return o.connect(b, old)
 }
 
 // Keep confirms a host, given by its name or key, in each selected Body that has it.

@@ -56,9 +56,10 @@ func (b *Metadata) endBackupKeys(v *view.View, root view.Issuer, ending *view.En
 	issuers := v.KeyIssuers
 	v.KeyIssuers = nil
 	for _, key := range v.BackupKeys() {
-		if issuer, known := issuers[key]; known {
-			heir, _ := fate(issuer)
-			setKeyIssuer(v, key, heir)
+		issuer := issuers[key]
+		if !issuer.Token.IsZero() { // The household's own key never passes to a token, with which it could end.
+			issuer, _ = fate(issuer)
 		}
+		setKeyIssuer(v, key, issuer)
 	}
 }

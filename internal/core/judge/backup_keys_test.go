@@ -23,6 +23,9 @@ func TestABackupKeyEndsOnlyWithTheTokenThatFirstAddedIt(t *testing.T) {
 	if !schedule(nil, "old") || !schedule(&household, "old", "ours") || !schedule(&operator, "old", "ours", "theirs") || !schedule(&household, "theirs", "ours", "old") {
 		t.Fatal("a schedule was refused")
 	}
+	handOver := &view.Ending{Unnamed: true, Keep: true, Heir: operator}
+	v.Tokens[0].Issuer = operator
+	new(Metadata).endBackupKeys(v, household, handOver, fateOf(v, household, handOver))
 	ending := &view.Ending{Unnamed: true}
 	new(Metadata).endBackupKeys(v, operator, ending, fateOf(v, operator, ending))
 	if v.Tokens = nil; !slices.Equal(v.BackupKeys(), []string{"ours", "old"}) {

@@ -107,12 +107,29 @@ func (g registrar) expel(r *Request) (any, error) {
 	if err := g.relay.AdmitOnly("", home.Name); err != nil {
 		return nil, err
 	}
-	if home.Done && g.host.Body(home.Body) != nil {
+	if b := g.host.Body(home.Body); home.Done && b != nil {
+		if err := g.shutOut(b.View()); err != nil {
+			return nil, err
+		}
 		if err := g.host.Forget(home.Body); err != nil {
 			return nil, err
 		}
 	}
 	return done, g.Strike(home.Name)
+}
+
+// shutOut ends a Body's use of the relay under whatever note that was admitted. Only its pass shows that an admission is its own.
+func (g registrar) shutOut(v *view.View) error {
+	through, err := g.relay.Relay()
+	if err != nil {
+		return err
+	}
+	own := relay.Home(relay.Pass(v.Settings.RelaySecret, through))
+	admitted, err := g.relay.Admissions()
+	if err != nil || !slices.ContainsFunc(admitted, func(a server.Admission) bool { return a.Home == own }) {
+		return err
+	}
+	return g.relay.Revoke(own)
 }
 
 func (g registrar) list(r *Request) (any, error) {
@@ -155,10 +172,13 @@ func (g registrar) enrol(r *Request) (any, error) {
 	if err != nil {
 		return nil, api.Errorf(body.Unavailable, "the co-op has no relay; tell its operator")
 	}
-	if !home.Done {
-		if err := g.advance(r.Context(), &home, asked, caller, through); err != nil {
-			return nil, err
-		}
+	if b := g.holding(home.Body); !home.Done {
+		err = g.advance(r.Context(), &home, asked, caller, through)
+	} else if asked.Home != "" && b != nil && b.View().Owner(caller) != nil { // The home has a new pass.
+		err = g.relay.AdmitOnly(asked.Home, home.Name)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return api.HomeAnswer{Relay: through.String(), Operator: home.Operator, Done: home.Done}, nil
 }
