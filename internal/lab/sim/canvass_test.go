@@ -15,7 +15,8 @@ func TestAHomeWithItsOwnMajorityChecksACredentialWithoutTheRemoteHolder(t *testi
 		p, began := w.leader().process, w.now
 		var complete func() bool
 		p.do(func() { complete = p.member.Canvass() })
-		for done := false; !done && w.now-began < time.Second; w.wait(25 * ms) {
+		done := false
+		for ; !done && w.now-began < time.Second; w.wait(25 * ms) {
 			p.do(func() { done = complete() })
 		}
 		if took := w.now - began; took >= 2*remote.distance {
