@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,5 +157,19 @@ func TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody(t *testing.T) {
 	})
 	if said := Attempt(t, "", shared.As(token, "status", "--json")...).Stdout; !strings.Contains(said, `"majority":false`) || strings.Contains(said, "connection refused") {
 		t.Errorf("the tenant is told %s", said)
+	}
+}
+
+func TestNothingRunsOnAnOfferBeforeItsOperatorHasMadeIt(t *testing.T) {
+	t.Parallel()
+	home := NewDevice(t, "home").Found("storage")
+	shared := NewDevice(t, "shared").Join(home, "storage")
+	shared.Do("init", "--another", "--name", "shared")
+	home.Deploy("input \"in\" { type = int }\noutput \"wall\" {\n from = in\n needs = [\"display\"]\n}\n")
+	home.Send("in", slices.Repeat([]string{"1"}, 500)...)
+	home.Do("offer", "--member", "shared", "--add", "display")
+	home.AwaitRefusal("wall", "only its operator can offer")
+	if took := home.Traffic().Components["wall"].In; took != 0 {
+		t.Fatalf("the output took %d values on a host that does not offer what it needs", took)
 	}
 }

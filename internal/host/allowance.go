@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/durable"
@@ -260,13 +261,21 @@ func (b *Body) readAllowance() {
 	b.allowance.Store(&a)
 }
 
+// allowed is nil while the allowance is open.
+func (l *MemberRun) allowed() []string {
+	if a := l.body.Allowance(); !a.Open {
+		return append([]string{}, a.Capabilities...)
+	}
+	return nil
+}
+
 // forbidden gives a reason for each offer that the Body has recorded for this member and the
-// operator has not made. Exec is listed in advance, so that no plan counts on it even briefly.
+// operator has not made. Exec is listed in advance, since even an open allowance lacks it.
 func (l *MemberRun) forbidden() map[string]string {
 	reasons := map[string]string{}
 	for _, offer := range append([]string{allow.Exec}, offersOf(l.member.View(), l.body.host.Key())...) {
 		if !l.body.Allowance().Offers(offer) {
-			reasons[offer] = "only its operator can offer that, with `bodyline offer --add` on that host"
+			reasons[offer] = msg.NotAllowed
 		}
 	}
 	return reasons

@@ -23,6 +23,9 @@ func (m *Member) hello() msg.Hello {
 	}
 	c := &h.Condition
 	c.Withdrawn, c.Unable = maps.Clone(c.Withdrawn), maps.Clone(c.Unable)
+	if m.View().Version < msg.AllowedSince {
+		c.Allowed = nil
+	}
 	switch {
 	case m.local.Replica == nil && m.config.NoStorage != "":
 		add(&c.Withdrawn, view.Storage, m.config.NoStorage)

@@ -54,7 +54,7 @@ func (m *Member) adopt(v *view.View) {
 		m.mendingUntil = m.local.Now + mendingQueues*timing.QueueTime
 	}
 	m.local.SetView(v)
-	m.local.Informed = nil
+	m.local.Informed, m.streamClient.stale = nil, m.streamClient.stale || v.Version != known.Version
 	m.check.Witnesses.Prune(v)
 	m.local.Removed = m.local.Removed || v.Member(m.local.Self.Member) == nil
 	m.worker.FollowPlan(v)

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -22,6 +23,9 @@ func (link *streamServer) abilities(member *view.Member) planner.Candidate {
 	withdrawn := map[string]string{}
 	offers := slices.DeleteFunc(slices.Concat(member.Offers, condition.Extra), func(offer string) bool {
 		reason, is := condition.Withdrawn[offer]
+		if !is && condition.Allowed != nil && !slices.Contains(condition.Allowed, offer) && !slices.Contains(condition.Extra, offer) {
+			reason, is = msg.NotAllowed, true
+		}
 		if is {
 			withdrawn[offer] = reason
 		}

@@ -162,6 +162,12 @@ func Decode[T any](payload []byte) (v T, ok bool) {
 	return v, ok
 }
 
+// AllowedSince is the first version in which a host says what it allows before anyone has recorded that as its offer.
+const AllowedSince version.Number = 7
+
+// NotAllowed is the reason for an offer that a host's operator has not made.
+const NotAllowed = "only its operator can offer that, with `bodyline offer --add` on that host"
+
 // Condition is what a host currently can and cannot do.
 type Condition struct {
 	// Addrs is where the host can be dialled. The Member keeps the log's record of it current.
@@ -170,6 +176,8 @@ type Condition struct {
 	Extra []string `json:"extra,omitempty"`
 	// Withdrawn gives the reason for each offer that is not real at present.
 	Withdrawn map[string]string `json:"withdrawn,omitempty"`
+	// Allowed, unless it is nil, lists all that the host's operator lets the Body count on. It is sent from AllowedSince.
+	Allowed []string `json:"allowed,omitzero"`
 	// Unable gives the reason for each component, by name, that cannot run here at present.
 	Unable map[string]string `json:"unable,omitempty"`
 	// Capacity bounds the components placed here. Zero means no bound.
