@@ -2,15 +2,22 @@ package ledger
 
 import (
 	"sync"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // OutlivedInQueues returns what the outputs that have no host would not keep at the time now, of the values that wait for them.
 func (l *Ledger) OutlivedInQueues(now int64) (expiries []record.Expiry) {
-	handedOver := sync.OnceValue(l.Handover)
+	type search struct {
+		stream int
+		after  uint64
+		keep   time.Duration
+	}
+	handedOver, found := sync.OnceValue(l.Handover), map[search]uint64{} // Many outputs may wait at the same place.
 	for c := range l.Graph.Components {
 		output, outbox := &l.Graph.Components[c], l.Graph.Nodes[c].Outbox
 		if outbox == graph.None || output.KeepCount == 0 && output.KeepFor == 0 || !l.Expires(outbox) || !l.Unplaced(c) {
@@ -21,7 +28,11 @@ func (l *Ledger) OutlivedInQueues(now int64) (expiries []record.Expiry) {
 			if head := l.Flows[stream].Head; output.KeepCount > 0 {
 				gone = max(gone, head-min(head, output.KeepCount))
 			} else {
-				gone = l.skipWhile(stream, gone, func(chunk record.Chunk) bool { return l.olderThan(chunk, now-int64(output.KeepFor)) })
+				s := search{stream, gone, output.KeepFor}
+				if _, known := found[s]; !known {
+					found[s] = l.lastBefore(stream, gone, now-int64(output.KeepFor))
+				}
+				gone = found[s]
 			}
 			if gone > l.Cursors[edge] {
 				owed := handedOver().Owes(c, l.Accounts[c].Version, edge-l.Graph.Nodes[c].In)
@@ -45,28 +56,41 @@ func (l *Ledger) Outlived(stream int, now int64) uint64 {
 	if head := l.Flows[stream].Head; keep.Count > 0 {
 		gone = max(gone, head-min(head, keep.Count))
 	}
-	return l.skipWhile(stream, gone, func(chunk record.Chunk) bool { return keep.For > 0 && l.olderThan(chunk, now-int64(keep.For)) })
+	if keep.For == 0 {
+		return gone
+	}
+	return l.lastBefore(stream, gone, now-int64(keep.For))
 }
 
-func (l *Ledger) olderThan(chunk record.Chunk, moment int64) bool {
-	return l.View.Clock.Corrected(chunk.Time, chunk.Epoch) < moment
-}
+// mostProbes bounds the chunks that one search reads: three guesses, and two for each bit of a value's number.
+const mostProbes = 3 + 2*64
 
-// skipWhile returns the last value, from after on, before the first chunk that is to stay.
-func (l *Ledger) skipWhile(stream int, after uint64, drop func(record.Chunk) bool) uint64 {
-	gone, head := after, l.Flows[stream].Head
-	for gone < head {
+// lastBefore returns the last value, from after on, that came before a moment. A value is at least as old as any that
+// follows it, so this is a search, and never reads the backlog. Mostly nothing has expired, or all, or one chunk.
+func (l *Ledger) lastBefore(stream int, after uint64, moment int64) uint64 {
+	// The values up to old came before the moment, and those from young on did not.
+	old, young := after, l.Flows[stream].Head+1
+	for probes := 0; old+1 < young; probes++ {
+		invariant.Check(probes < mostProbes, "an expiry reads a bounded number of chunks")
+		seq := old + 1
+		if probes == 1 {
+			seq = young - 1
+		} else if probes > 2 {
+			seq += min(old-after, (young-seq)/2)
+		}
 		// Values that are missing here are those that this replica expired by itself, before format 3.
-		switch found := l.ReadAsWritten(stream, gone+1, 1, nil); {
+		switch found := l.ReadAsWritten(stream, seq, 1, nil); {
 		case l.err != nil:
 			return after
 		case len(found) == 0:
-			return head
-		case !drop(found[0]):
-			return max(gone, found[0].First-1)
+			old = young - 1
+		case l.View.Clock.Corrected(found[0].Time, found[0].Epoch) < moment:
+			old = found[0].Last()
+		case found[0].First > seq:
+			old, young = found[0].First-1, found[0].First
 		default:
-			gone = found[0].Last()
+			young = seq
 		}
 	}
-	return gone
+	return old
 }
