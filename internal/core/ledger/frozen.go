@@ -66,10 +66,15 @@ func (f *Frozen) indexRuns(runs [][]byte) {
 // Scan visits the keys from one up to another, in order, until visit returns false. Its arguments are valid only during the call.
 func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) bool) error {
 	f.indexed.Do(f.index)
-	return f.scanFrom(from, func(key string, stored []byte) bool { return key < to && visit(key, stored) })
+	// The store must know the end, or it would pass over any number of deleted keys in search of one that is past it.
+	return f.scan(from, f.stored.path(f.folder, []byte(to)), func(key string, stored []byte) bool { return key < to && visit(key, stored) })
 }
 
 func (f *Frozen) scanFrom(from string, visit func(key string, stored []byte) bool) error {
+	return f.scan(from, f.stored.end(f.folder), visit)
+}
+
+func (f *Frozen) scan(from string, end []byte, visit func(key string, stored []byte) bool) error {
 	names, changed := f.present, f.latest
 	next, _ := slices.BinarySearch(names, from)
 	more := true
@@ -79,7 +84,7 @@ func (f *Frozen) scanFrom(from string, visit func(key string, stored []byte) boo
 		}
 	}
 	stored := f.stored // Each scan has its own error.
-	stored.scanStored(f.folder, []byte(from), func(name, value []byte) bool {
+	stored.scanStored(f.folder, []byte(from), end, func(name, value []byte) bool {
 		key := wire.View(name)
 		visitChangesBefore(key)
 		if _, replaced := changed[key]; more && !replaced {

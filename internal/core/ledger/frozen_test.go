@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -50,4 +51,26 @@ func TestAFrozenStateStaysAsItWasThroughChangesAndCheckpoints(t *testing.T) {
 			checks[0]()
 		}
 	}
+}
+
+// boundedScans notes where the last scan was told to end.
+type boundedScans struct {
+	disk.Reader
+	end []byte
+}
+
+func (b *boundedScans) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
+	b.end = hi
+	return b.Reader.Scan(lo, hi, visit)
+}
+
+// A store passes over deleted keys in silence, so a visitor cannot end its search.
+func TestAFrozenScanTellsTheStoreWhereItEnds(t *testing.T) {
+	r := newRig(t)
+	frozen := r.Freeze(count, r.disk)
+	defer frozen.Close()
+	store := &boundedScans{Reader: frozen.stored.state}
+	frozen.stored.state = store
+	testkit.Must(t, frozen.Scan("a", "b", func(string, []byte) bool { return true }))
+	want(t, store.end, r.path(frozen.folder, []byte("b"))...)
 }

@@ -105,7 +105,7 @@ func (k *keys) page(f folder, from []byte, n, maxBytes int) (pairs []Pair, more 
 	fresh, flushing, size := k.fresh.changed(f), k.flushing.changed(f), 0
 	var last []byte
 	present := 0
-	k.scanStored(f, from, func(key, value []byte) bool {
+	k.scanStored(f, from, k.end(f), func(key, value []byte) bool {
 		newer, changed := fresh[string(key)]
 		if !changed {
 			newer, changed = flushing[string(key)]

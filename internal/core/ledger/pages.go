@@ -149,10 +149,10 @@ func (k *keys) getStored(f folder, key []byte) (value []byte) {
 	return value
 }
 
-// scanStored visits a folder's stored keys from one on, until visit returns false.
-func (k *keys) scanStored(f folder, from []byte, visit func(key, value []byte) bool) {
+// scanStored visits a folder's stored keys from one on, until visit returns false. It may stop at end, which is a path.
+func (k *keys) scanStored(f folder, from, end []byte, visit func(key, value []byte) bool) {
 	k.stored(f, func(p page) { record.EachWrite(p.from(from))(visit) }, func() (found bool) {
-		k.fail(k.state.Scan(k.path(f, from), k.end(f), func(key, value []byte) bool {
+		k.fail(k.state.Scan(k.path(f, from), end, func(key, value []byte) bool {
 			found = true
 			return visit(key[folderBytes:], value)
 		}))

@@ -304,3 +304,28 @@ func FuzzQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestAnExportLooksAtEachKeyOnlyAFewTimes(t *testing.T) {
+	const keys = 5 * history.DefaultLimit
+	d := newDiary(t, "2026-01-05T12:00:00Z", 3)
+	d.deploy("UTC", "int", "key = value")
+	for n := range keys {
+		d.send(component.Int(int64(n)))
+		d.now = d.now.Add(time.Millisecond)
+	}
+	scans, points := 0, 0
+	scan := func(from, to string, visit func(string, []byte) bool) error {
+		scans++
+		return d.scan(from, to, visit)
+	}
+	for q, more := (history.Query{}), true; more; {
+		search, err := q.Parse(d.now, d.instance.Zone)
+		d.must(err)
+		part, found, err := search.Run(scan)
+		d.must(err)
+		q, more, points = q.After(part), part.More, points+len(found.List())
+	}
+	if points != keys || scans > 5*keys {
+		t.Errorf("%d values of %d keys took %d scans", points, keys, scans)
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// An answer has about DefaultLimit points, unless its query asks for up to MaxLimit.
+// An answer has about DefaultLimit points, or one for each key if that is more, unless its query asks for up to MaxLimit.
 const DefaultLimit, MaxLimit = 10_000, 50_000
 
 // Query says what to read from a history. Its texts are as `bodyline query` takes them.
@@ -76,7 +76,9 @@ const earliest, latest = -1 << 63 / 1_000_000, 1 << 63 / 1_000_000
 
 // Search is a query that has been understood.
 type Search struct {
-	query      Query
+	query Query
+	// limited is set if the query has given its Limit.
+	limited    bool
 	step       step
 	since, end int64
 	now        time.Time
@@ -85,10 +87,11 @@ type Search struct {
 
 // Parse checks a query that is made at the Body's time now, of a program in this zone.
 func (q Query) Parse(now time.Time, zone *time.Location) (s Search, err error) {
+	limited := q.Limit != 0
 	if q.Limit = cmp.Or(q.Limit, DefaultLimit); q.Limit < 0 || q.Limit > MaxLimit {
 		return s, fmt.Errorf("limit is from 1 to %d", MaxLimit)
 	}
-	s = Search{query: q, since: earliest, end: latest, now: now, zone: zone}
+	s = Search{query: q, limited: limited, since: earliest, end: latest, now: now, zone: zone}
 	if q.Since != "" {
 		s.since, err = ParseTime("since", q.Since, now, zone)
 	}

@@ -104,6 +104,9 @@ func (r *reader) readKeys() {
 		slices.Sort(r.keys)
 		r.keys = slices.Compact(r.keys)
 	}
+	if !r.limited { // Each answer looks at every key, so shorter ones would make an export take the square of their number.
+		r.query.Limit = max(r.query.Limit, len(r.keys))
+	}
 	if r.query.Step != "" {
 		r.table = newTable(r.step, r.zone)
 		if r.table.only = r.query.Field; r.from != values {
