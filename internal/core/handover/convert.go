@@ -116,6 +116,8 @@ func (l Layout) compileFrom(from, to *value.Type) (step, error) {
 type Converter struct {
 	steps []step
 	to    *value.Type
+	// migratedBefore is the position after the last layout that has an expression.
+	migratedBefore int
 }
 
 // NewConverter takes the earlier layouts of data that now has type to, oldest first.
@@ -126,7 +128,9 @@ func NewConverter(earlier []Layout, to *value.Type) (*Converter, error) {
 		if c.steps[i], err = earlier[i].compile(to); err != nil {
 			return nil, fmt.Errorf("saved data of type %s cannot be read: %w", earlier[i].Type, err)
 		}
-		to = c.steps[i].from
+		if to = c.steps[i].from; earlier[i].Migrate != "" {
+			c.migratedBefore = max(c.migratedBefore, i+1)
+		}
 	}
 	return c, nil
 }
@@ -150,6 +154,11 @@ func (c *Converter) Decode(layout int, data []byte) (value.Value, error) {
 		err = fits(c.to, v)
 	}
 	return v, err
+}
+
+// OnlyWidens reports whether Decode runs none of the owner's expressions for a layout.
+func (c *Converter) OnlyWidens(layout int) bool {
+	return layout >= c.migratedBefore && layout < len(c.steps)
 }
 
 // TypeOf returns the type of an earlier layout.

@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -70,5 +72,26 @@ func TestAPresentValueThatFailsIsReportedOnce(t *testing.T) {
 	w.sendJSON("2")
 	if failures := w.outbox(shape.Errors); w.printed("out") != "3" || len(failures) != 1 || !strings.Contains(string(failures[0]), "present value 0") {
 		t.Errorf("got %s, and the errors %s", w.printed("out"), failures)
+	}
+}
+
+func TestValuesThatADelayHoldsLeaveOnTheLoopAfterAWidening(t *testing.T) {
+	const source = "input \"in\" { type = int }\ndelay \"later\" {\nfrom = in\nfor = \"1h\"\n}\noutput \"out\" { from = later }"
+	w := startWith(t, source, nil)
+	var sent []string
+	for n := range 200 {
+		value, err := w.config.Instances[0].Inbox.FromJSON(nil, []byte(strconv.Itoa(n)))
+		w.must(err)
+		w.send(value)
+		sent = append(sent, strconv.Itoa(n))
+	}
+	w.runUntil(w.now + int64(time.Minute))
+	if w.printed("out") != "" {
+		t.Fatal("the values have not waited")
+	}
+	w.now += int64(2 * time.Hour)
+	w.edit(strings.Replace(source, "int", "float", 1))
+	if got := w.printed("out"); got != strings.Join(sent, " ") || w.outings > 20 {
+		t.Errorf("after %d errands, the values are %s", w.outings, got)
 	}
 }

@@ -82,6 +82,8 @@ type world struct {
 	down   briefing.Span
 	// trips counts the trips that runners have made to the leader for keys.
 	trips int
+	// outings counts their errands.
+	outings int
 	// far takes away their replicas, and has the leader give all the keys that they ask for.
 	far bool
 	// traced gives each runner a Tracer.
@@ -509,6 +511,7 @@ func (s *site) hurry() {
 // Apart takes as long as messages from the leader do, to start and again to end.
 func (s *site) Apart(work, then func()) {
 	e := &outing{work: work, then: then}
+	s.world.outings++
 	s.errands = append(slices.DeleteFunc(s.errands, func(e *outing) bool { return e.then == nil }), e)
 	s.await(e)
 }

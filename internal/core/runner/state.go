@@ -82,6 +82,7 @@ func (u *unit) remember(key string, stored []byte) int32 {
 	c.Used, c.Seen = true, uint32(r.rounds)
 	if len(stored) > 0 && u.instance.State != nil {
 		c.Stored, c.Holds = int32(len(key)+len(stored)), keytable.Present
+		stored = u.widened(stored)
 		if layout, _ := handover.Unmark(stored); u.converter != nil && layout != u.layout || !u.hold(id, stored) {
 			if u.stale == nil {
 				u.stale = map[string][]byte{}
@@ -91,6 +92,24 @@ func (u *unit) remember(key string, stored []byte) int32 {
 	}
 	r.cache.bytes += u.weight(c)
 	return id
+}
+
+// widened brings a stored form into the present layout, if that is quick and succeeds. Otherwise its call will go apart,
+// which a kind that takes one key in each call pays for with every value.
+func (u *unit) widened(stored []byte) []byte {
+	layout, data := handover.Unmark(stored)
+	if u.converter == nil || len(data) > quickItems || !u.converter.OnlyWidens(layout) {
+		return stored
+	}
+	v, err := u.converter.Decode(layout, data)
+	if err != nil {
+		return stored
+	}
+	wider := u.instance.State.Append(handover.Mark(nil, u.layout), v)
+	if u.runner.work += readSteps + len(wider)*quickSteps/quickItems; len(wider) > wordBytes*len(stored)+packedBytes {
+		return stored // The cache weighs a cell by what is saved.
+	}
+	return wider
 }
 
 // hold sets a cell's registers from a stored form, and shares no memory with that.
