@@ -37,13 +37,22 @@ func (l *Leader) readsForwarded() bool {
 }
 
 // toForward lists the outputs that get a host by a plan, and whose backlogs that plan can hand them by number.
-// What is few enough to be traced goes through the runner, which notes it.
+// What is few enough to be traced goes through the runner, which notes it. So does what would take the Body past its
+// limit, since a runner can be paused: each outbox lists the large values that it has, and they count for each.
 func (l *Leader) toForward(plan *view.Plan) []int {
 	if v := l.speculative.View; v.Version < record.ForwardVersion || v.Held {
 		return nil
 	}
+	room := l.storage.Room()
 	return slices.DeleteFunc(l.speculative.Forwardable(trace.Burst), func(c int) bool {
-		_, placed := plan.HostOf(c)
-		return !placed
+		if _, placed := plan.HostOf(c); !placed {
+			return true
+		}
+		adds := l.speculative.ForwardingAdds(c)
+		if adds > room {
+			return true
+		}
+		room -= adds
+		return false
 	})
 }

@@ -119,12 +119,13 @@ func (l *Ledger) Tidy() {
 
 func (l *Ledger) tidyStocks() {
 	l.untidy = 0
+	l.reviewLenders()
 	l.holding.retain(func(stream int) bool {
 		s, spare := l.stockOf(stream), 0
 		if l.Flows[stream].Watched {
 			spare = watchedBytes
 		}
-		s.recent.dropThrough(max(l.Gone(stream), s.Stored), spare)
+		s.recent.dropThrough(l.spareThrough(stream), spare)
 		return len(s.recent.list) > 0
 	})
 }
@@ -167,18 +168,18 @@ func (l *Ledger) readUpTo(stream int, seq, last uint64, maxBytes int, into []rec
 		own := slices.DeleteFunc(found[len(into):], func(c record.Chunk) bool { return c.First > n.After })
 		return found[:len(into)+len(own)]
 	default:
-		return n.read(&l.keys, kept, last, maxBytes, into)
+		return n.read(&l.keys, l.unstoredIn(n.folder()), kept, last, maxBytes, into)
 	}
 }
 
 // readOwn reads the values that are filed and not on loan. It takes none after last from the disk.
 func (l *Ledger) readOwn(stream int, seq, last uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	s := l.stock(stream)
-	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
+	if s.recent.reaches(seq) {
 		return s.recent.read(seq, maxBytes, into)
 	}
 	kept := max(seq, l.Gone(stream)+1)
-	if kept > s.Stored || len(s.recent.list) > 0 && s.recent.list[0].First <= kept {
+	if kept > s.Stored || s.recent.reaches(kept) {
 		return s.recent.read(seq, maxBytes, into)
 	}
 	before, next := len(into), kept
@@ -289,26 +290,21 @@ func (l *Ledger) plainBacklog(stream int) int64 { return l.plainBytesAfter(strea
 // plainBytesAfter is the size of the chunks that hold later values than floor, without their blobs.
 func (l *Ledger) plainBytesAfter(stream int, floor uint64) int64 {
 	l.file()
-	return l.filedBytesAfter(stream, floor)
+	return l.ownBytesAfter(stream, floor) + l.lentBytesAfter(stream, floor)
 }
 
-// filedBytesAfter leaves out the tail.
-func (l *Ledger) filedBytesAfter(stream int, floor uint64) (total int64) {
+// ownBytesAfter leaves out the tail and the loans.
+func (l *Ledger) ownBytesAfter(stream int, floor uint64) int64 {
 	s := l.stocks[stream]
 	if s == nil || floor >= l.Flows[stream].Head {
 		return 0
 	}
-	total = l.lentBytesAfter(stream, floor)
 	if floor >= s.Stored {
 		// Values that are gone stay in memory until the next Tidy, or longer for a tap.
-		total += int64(s.recent.bytes)
-		for _, chunk := range s.recent.list[:len(s.recent.list)-len(s.recent.from(floor+1))] {
-			total -= int64(chunk.Size())
-		}
-		return total
+		return int64(s.recent.bytes) - sizeOf(s.recent.list[:len(s.recent.list)-len(s.recent.from(floor+1))])
 	}
-	total -= l.lackedBetween(l.streamFolder(stream), floor, s.Stored)
-	return total + s.Added - s.start.find(&l.keys, l.streamFolder(stream), floor+1, s.Added-int64(s.recent.bytes))
+	f := l.streamFolder(stream)
+	return s.Added - s.start.find(&l.keys, f, floor+1, s.Added-int64(s.recent.bytes)) - l.lackedBetween(f, floor, s.Stored)
 }
 
 func (l savedShelf) KeepDoubt(stream int, seq uint64) {

@@ -103,7 +103,7 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 func newLedger(state disk.Reader, area byte) *Ledger {
 	l := &Ledger{newest: version.Newest, keys: keys{state: state, area: area}, stocks: make([]*stock, 1), heard: make([][]byte, 1)}
 	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
-	l.Metadata = judge.New(savedShelf{l})
+	l.Metadata, l.lenders = judge.New(savedShelf{l}), map[folder]*lender{}
 	return l
 }
 
@@ -122,6 +122,8 @@ type Checkpoint struct {
 
 type streamChange struct {
 	folder folder
+	// stock is only for EndCheckpoint.
+	stock *stock
 	// The values after cleared, up to floor, are deleted; add, which starts at offset, is stored.
 	cleared, floor uint64
 	add            []record.Chunk
@@ -139,9 +141,10 @@ func (l *Ledger) Unstored() (total int) {
 		}
 	}
 	for stream, s := range l.eachStock {
-		for _, chunk := range s.recent.from(max(l.Gone(stream), s.Stored) + 1) {
-			total += chunk.Size()
-		}
+		total += int(sizeOf(s.recent.from(l.spareThrough(stream) + 1)))
+	}
+	for _, f := range l.discardedLenders() {
+		total += int(sizeOf(l.unstoredIn(f).list))
 	}
 	return total
 }
@@ -153,32 +156,44 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	parcels, unused := l.stowParcels(), l.beginDropping()
 	l.next, _ = l.choosePages()
 	l.turnOver()
+	l.reviewLenders()
 	lent := l.endLoans()
 	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.takeDropped(lent), unused: unused, implied: l.Implied}
 	stocks := make([]stock, len(l.stocks))
 	for stream, s := range l.eachStock {
-		floor := l.Gone(stream)
-		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
+		change := s.changeIn(l.streamFolder(stream), l.spareThrough(stream), l.Graph.HasOrigins(stream))
+		change.floor = min(l.Gone(stream), s.Stored)
 		if unlent, lends := lent[change.folder]; lends {
 			change.floor = min(change.floor, unlent)
 		}
-		change.hasOrigins = l.Graph.HasOrigins(stream)
 		stocks[stream] = *s
-		stocks[stream].Cleared = max(s.Cleared, change.floor)
-		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
-			change.add = append(change.add, chunk)
-			change.offset -= int64(chunk.Size())
-			stocks[stream].Stored = chunk.Last()
-		}
+		change.noteIn(&stocks[stream])
 		if len(change.add) > 0 || change.floor > change.cleared {
 			c.streams = append(c.streams, change)
 		}
+	}
+	for _, f := range l.discardedLenders() {
+		from := l.lenders[f]
+		c.streams = append(c.streams, from.changeIn(f, max(from.lentAfter, from.Stored), from.hasOrigins))
 	}
 	for stream, heard := range l.heard {
 		stocks[stream].Heard = heard
 	}
 	c.metadata = wire.MustJSON(storedMetadata{Format: max(version.Oldest, l.View.Version), Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks, Broker: l.broker, Paged: l.next})
 	return c
+}
+
+// changeIn stores the values in memory that come after one, and deletes none.
+func (s *stock) changeIn(f folder, after uint64, hasOrigins bool) streamChange {
+	add := slices.Clone(s.recent.from(after + 1))
+	return streamChange{folder: f, stock: s, cleared: s.Cleared, add: add, offset: s.Added - sizeOf(add), hasOrigins: hasOrigins}
+}
+
+// noteIn says in a stock what the disk has after the change.
+func (c streamChange) noteIn(s *stock) {
+	if s.Cleared = max(s.Cleared, c.floor); len(c.add) > 0 {
+		s.Stored = c.add[len(c.add)-1].Last()
+	}
 }
 
 // Write stores the checkpoint atomically. It may run on any goroutine.
@@ -271,23 +286,11 @@ func (l *Ledger) EndCheckpoint(c *Checkpoint) {
 	l.flushing, l.Implied = overlay{}, l.Implied-c.implied
 	l.paged, l.read = l.next, nil
 	l.endDropping(c.unused)
-	written := make(map[uint64]streamChange, len(c.streams))
 	for _, change := range c.streams {
-		written[change.folder.id] = change
-	}
-	// A deploy may have moved the streams meanwhile.
-	for stream := range l.stocks {
-		if change, ok := written[l.Flows[stream].ID]; ok {
-			s := l.stockOf(stream)
-			s.Cleared = max(s.Cleared, change.floor)
-			if len(change.add) == 0 {
-				continue
-			}
-			if change.floor == s.Stored { // nothing older waits
-				s.start = storedOffset{change.add[0].First, change.offset}
-			}
-			s.Stored = change.add[len(change.add)-1].Last()
+		if s := change.stock; len(change.add) > 0 && change.floor == s.Stored { // nothing older waits
+			s.start = storedOffset{change.add[0].First, change.offset}
 		}
+		change.noteIn(change.stock)
 	}
 	l.Tidy()
 }

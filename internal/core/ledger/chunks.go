@@ -23,6 +23,16 @@ func (c *chunks) from(seq uint64) []record.Chunk {
 	return c.list[sort.Search(len(c.list), func(i int) bool { return c.list[i].Last() >= seq }):]
 }
 
+// reaches reports whether the chunks go back to a value.
+func (c *chunks) reaches(seq uint64) bool { return len(c.list) > 0 && c.list[0].First <= seq }
+
+func sizeOf(list []record.Chunk) (bytes int64) {
+	for i := range list {
+		bytes += int64(list[i].Size())
+	}
+	return bytes
+}
+
 func (c *chunks) read(seq uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	for _, chunk := range c.from(seq) {
 		if maxBytes <= 0 {

@@ -14,16 +14,21 @@ type frozenStream struct {
 	first, stored, head, formerThrough uint64
 	recent                             []record.Chunk
 	loans                              []loan
+	// lent has the chunks that those need and that were not on disk, for all streams.
+	lent map[folder]chunks
 }
 
 func (l *Ledger) freezeStreams() map[folder]frozenStream {
-	streams := map[folder]frozenStream{}
+	streams, lent := map[folder]frozenStream{}, map[folder]chunks{}
+	for f := range l.lenders {
+		lent[f] = chunks{list: slices.Clone(l.unstoredIn(f).list)}
+	}
 	for stream := range l.Flows {
 		if gone, head := l.Gone(stream), l.Flows[stream].Head; gone < head {
 			s := l.stock(stream)
 			streams[l.streamFolder(stream)] = frozenStream{
 				first: gone + 1, stored: s.Stored, head: head, formerThrough: s.FormerThrough,
-				recent: slices.Clone(s.recent.from(max(gone, s.Stored) + 1)), loans: slices.Clone(s.Loans),
+				recent: slices.Clone(s.recent.from(max(gone, s.Stored) + 1)), loans: slices.Clone(s.Loans), lent: lent,
 			}
 		}
 	}
@@ -66,7 +71,7 @@ func (s frozenStream) scanFrom(stored keys, f folder, from string, visit func(ke
 	for _, n := range s.loans {
 		takeOwn(n.After)
 		if more && n.After < next && next <= min(last, n.Through) {
-			n.scan(&stored, next, take)
+			n.scan(&stored, s.lent[n.folder()], next, take)
 		}
 	}
 	takeOwn(s.head)

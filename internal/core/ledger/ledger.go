@@ -48,6 +48,7 @@ type Ledger struct {
 	heard    [][]byte
 	touched  touched
 	holding  touched // the streams with values in memory
+	lenders  map[folder]*lender
 	proposed []proposal
 	untidy   int
 	dropped  []folder
@@ -200,9 +201,9 @@ func (l *Ledger) Traffic() map[string]Traffic {
 
 // StoredBytes is about the size of all state and backlog, and of what is in doubt or reserved.
 func (l *Ledger) StoredBytes() (total int64) {
-	total = l.KeyedBytes()
+	total = l.KeyedBytes() + l.lentBytes()
 	for stream, s := range l.eachStock {
-		total += l.filedBytesAfter(stream, l.Gone(stream)) + l.namedBacklog(stream) + s.doubtedBytes
+		total += l.ownBytesAfter(stream, l.Gone(stream)) + l.namedBacklog(stream) + s.doubtedBytes
 	}
 	l.keepArrivals()
 	for n := l.tail.dropped + 1; n <= l.tail.added; n++ { // Filing them would copy them.
@@ -230,6 +231,9 @@ func (l *Ledger) Held() (total int) {
 	total = l.fresh.bytes + l.tail.bytes
 	for _, stream := range l.holding.list {
 		total += l.stockOf(stream).recent.bytes
+	}
+	for _, f := range l.discardedLenders() {
+		total += l.lenders[f].recent.bytes
 	}
 	return total
 }

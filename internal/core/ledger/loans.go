@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,8 +15,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// A plan may forward a queue's values to an outbox. Those in memory are then filed there. Those on disk stay in the
-// queue's folder, and the outbox has them on loan. So each replica has loans of its own, and nobody else meets them.
+// A plan may forward a queue's values to an outbox. They stay in the queue's folder, or in its memory until a checkpoint
+// has put them there, and the outbox has them on loan. So they are held and written once, however many outboxes have them.
+// Each replica has loans of its own, and nobody else meets them.
 
 // loan is the values of an outbox that come After one number, up to another. It outlasts a deploy that discards the queue.
 type loan struct {
@@ -43,31 +45,37 @@ func (n *loan) relabel(c record.Chunk) record.Chunk {
 	return record.Chunk{First: n.After + c.First - n.QueuedAfter, Count: c.Count, Epoch: n.Epoch, Member: n.Member, Time: n.Time, Values: c.Values}
 }
 
-// scan visits the loan's chunks from one of its values on, as scanChunks does.
-func (n *loan) scan(k *keys, seq uint64, visit func(record.Chunk) bool) {
+// scan visits the loan's chunks from one of its values on, as scanChunks does. Its lender has those in memory that are not stored.
+func (n *loan) scan(k *keys, unstored chunks, seq uint64, visit func(record.Chunk) bool) {
 	more := true
-	k.scanChunks(n.folder(), 0, n.queued(seq), func(stored record.Chunk) bool {
-		chunk := n.relabel(stored.From(n.queued(seq)))
+	take := func(queued record.Chunk) bool {
+		chunk := n.relabel(queued.From(n.queued(seq)))
 		if chunk.First != seq {
 			return false
 		}
 		more, seq = visit(chunk), chunk.Last()+1
 		return more && seq <= n.Through
-	})
+	}
+	if !unstored.reaches(n.queued(seq)) {
+		k.scanChunks(n.folder(), 0, n.queued(seq), take)
+	}
+	for rest := unstored.from(n.queued(seq)); more && seq <= n.Through && len(rest) > 0 && take(rest[0]); {
+		rest = rest[1:]
+	}
 	if more && seq <= n.Through {
 		k.fail(fmt.Errorf("%w: value %d of an outbox is missing", disk.ErrDamaged, seq))
 	}
 }
 
 // read is readUpTo for one of the loan's values. Its chunks differ only in their values, so small ones are joined.
-func (n *loan) read(k *keys, seq, last uint64, maxBytes int, into []record.Chunk) []record.Chunk {
+func (n *loan) read(k *keys, unstored chunks, seq, last uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	joined := wire.Borrow()
 	finish := func() {
 		if len(joined) > 0 {
 			into[len(into)-1].Values, joined = bytes.Clone(joined), joined[:0]
 		}
 	}
-	n.scan(k, seq, func(chunk record.Chunk) bool {
+	n.scan(k, unstored, seq, func(chunk record.Chunk) bool {
 		switch values := chunk.Values; {
 		case len(values) >= storedChunkBytes || chunk.Named():
 			finish()
@@ -106,6 +114,15 @@ func (t *Speculative) Forwardable(least uint64) (outputs []int) {
 	return outputs
 }
 
+// ForwardingAdds is about the most that forwarding an output's backlog adds to StoredBytes. A queue's only reader adds nothing.
+func (t *Speculative) ForwardingAdds(c int) int64 {
+	queue := t.RelayedQueue(c)
+	if len(t.Graph.ReadersOf(queue)) == 1 {
+		return 0
+	}
+	return t.saved.namedBacklog(queue)
+}
+
 // readsAsWritten reports whether the values after one are all in today's type and encoding, and have their blobs.
 func (s *stock) readsAsWritten(after uint64) bool {
 	return s.FormerThrough <= after && layoutOf(s.Narrower, after+1) == len(s.Narrower) &&
@@ -118,19 +135,13 @@ func (t unsavedShelf) Forward(queue int, _ uint64, outbox int, whole record.Chun
 }
 
 func (l savedShelf) Forward(queue int, after uint64, outbox int, whole record.Chunk) {
-	from, to := l.stock(queue), l.stock(outbox)
+	from, to := l.lend(queue, after), l.stock(outbox)
 	n := loan{
-		After: whole.First - 1, Through: whole.First - 1 + max(from.Stored, after) - after,
+		After: whole.First - 1, Through: whole.Last(),
 		Folder: l.Flows[queue].ID, QueuedAfter: after, End: from.Added,
 		Epoch: whole.Epoch, Member: whole.Member, Time: whole.Time,
 	}
-	for _, chunk := range from.recent.from(max(from.Stored, after) + 1) {
-		n.End -= int64(chunk.Size())
-		l.fileIn(outbox, n.relabel(chunk.From(after+1)))
-	}
-	if n.Through > n.After {
-		to.Loans = append(to.Loans, n)
-	}
+	to.Loans = append(to.Loans, n)
 	for _, ref := range from.named {
 		if ref.last > after {
 			id := l.uses[n.folder()][string(numberKey(ref.last))]
@@ -138,10 +149,8 @@ func (l savedShelf) Forward(queue int, after uint64, outbox int, whole record.Ch
 		}
 	}
 	to.Forwarded, l.heard[outbox] = whole.Last(), nil
-	for _, last := range l.ReadAsWritten(queue, l.Flows[queue].Head, 1, nil) {
-		if !last.Named() {
-			l.hear(outbox, last.Values)
-		}
+	if from.last != nil {
+		l.hear(outbox, from.last)
 	}
 	l.touched.add(outbox)
 }
@@ -161,8 +170,54 @@ func (l *Ledger) loanFrom(stream int, seq uint64) *loan {
 // lentBytesAfter is the size of the chunks on loan to a stream that hold later values than floor.
 func (l *Ledger) lentBytesAfter(stream int, floor uint64) (total int64) {
 	for n := l.loanFrom(stream, floor+1); n != nil; n = l.loanFrom(stream, n.Through+1) {
-		total += n.End - n.start.find(&l.keys, n.folder(), n.queued(floor)+1, n.End)
-		total -= l.lackedBetween(n.folder(), n.queued(floor), n.queued(n.Through))
+		total += l.bytesOfLoan(n, n.queued(floor), n.queued(n.Through), n.End)
+	}
+	return total
+}
+
+// bytesOfLoan is the size of the chunks in a loan's folder from the value after floor up to the last, which ends at an offset.
+func (l *Ledger) bytesOfLoan(n *loan, floor, last uint64, end int64) int64 {
+	if unstored := l.unstoredIn(n.folder()); n.start.seq != floor+1 && unstored.reaches(floor+1) {
+		n.start = storedOffset{floor + 1, l.lenders[n.folder()].Added - sizeOf(unstored.from(floor+1))}
+	}
+	return max(end-n.start.find(&l.keys, n.folder(), floor+1, n.End)-l.lackedBetween(n.folder(), floor, last), 0)
+}
+
+// lentBytes is the size of the chunks that only loans still need. Each counts once.
+func (l *Ledger) lentBytes() (total int64) {
+	type needed struct {
+		*loan
+		floor uint64
+	}
+	var all []needed
+	for stream, s := range l.eachStock {
+		for i := range s.Loans {
+			if n, gone := &s.Loans[i], l.Gone(stream); gone < n.Through {
+				all = append(all, needed{n, n.queued(gone)})
+			}
+		}
+	}
+	if len(all) == 0 {
+		return 0
+	}
+	slices.SortStableFunc(all, func(a, b needed) int { return cmp.Or(cmp.Compare(a.Folder, b.Folder), cmp.Compare(a.floor, b.floor)) })
+	queues := map[uint64]int{}
+	for stream := range l.eachStock {
+		queues[l.Flows[stream].ID] = stream
+	}
+	for len(all) > 0 {
+		first := all[0]
+		last, end := first.queued(first.Through), first.End
+		for ; len(all) > 0 && all[0].Folder == first.Folder && all[0].floor < last; all = all[1:] {
+			last, end = max(last, all[0].queued(all[0].Through)), max(end, all[0].End)
+		}
+		if queue, kept := queues[first.Folder]; kept && l.Gone(queue) < last { // The queue counts what it still has.
+			last = l.Gone(queue)
+			end = l.stocks[queue].Added - l.ownBytesAfter(queue, last)
+		}
+		if first.floor < last {
+			total += l.bytesOfLoan(first.loan, first.floor, last, end)
+		}
 	}
 	return total
 }

@@ -311,3 +311,42 @@ func TestValuesThatNeedConvertingAreNotForwarded(t *testing.T) {
 	}
 	want(t, h.speculative.Forwardable(0))
 }
+
+func TestForwardedValuesAreHeldWrittenAndCountedOnce(t *testing.T) {
+	for _, discarded := range []bool{false, true} {
+		h := newDarkHouse(t, 1, 0)
+		outputs := h.wall(50, 0)
+		for i := range 100 {
+			if h.emit(5, false); i == 20 {
+				h.checkpoint()
+			}
+		}
+		h.Tidy()
+		values, held, stored := h.values(h.Graph.Nodes[0].Out), h.Held(), h.StoredBytes()
+		h.place(outputs[:20])
+		want(t, []int64{h.StoredBytes()}, stored)
+		h.place(outputs[20:])
+		if discarded {
+			next := &shape.Program{Edit: &shape.Edit{}, Components: slices.Clone(h.Graph.Components)}
+			next.Components[0].Name = "other"
+			h.deploy(next)
+		}
+		if h.Tidy(); h.Held()-h.fresh.bytes > held || h.StoredBytes() != stored {
+			t.Errorf("%d bytes are held and %d stored, after %d and %d", h.Held()-h.fresh.bytes, h.StoredBytes(), held, stored)
+		}
+		want(t, h.values(h.Graph.Nodes[50].Outbox), values...)
+		h.restart()
+		var written int64
+		for key, row := range h.disk {
+			if key[1] == chunkKeys {
+				written += int64(len(row))
+			}
+		}
+		if written > 2*stored || h.StoredBytes() != stored {
+			t.Errorf("%d bytes of values take %d on disk, and count as %d", stored, written, h.StoredBytes())
+		}
+		for _, c := range outputs {
+			want(t, h.values(h.Graph.Nodes[c].Outbox), values...)
+		}
+	}
+}

@@ -62,6 +62,9 @@ func (l savedShelf) Leave(k *judge.Carry) {
 	for _, f := range l.droppedFolders(k) {
 		l.dropped = append(l.dropped, f)
 		l.endUses(f)
+		if from := l.lenders[f]; from != nil {
+			from.discarded = true
+		}
 	}
 }
 
