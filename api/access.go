@@ -16,6 +16,8 @@ type Ended struct {
 	Schedule   bool     `json:"schedule,omitempty"`
 	// KeptBackupKeys stay, though whoever has gone added them or may have.
 	KeptBackupKeys []string `json:"kept_backup_keys,omitempty"`
+	// OnlyLinks is set if nobody was signed in under that name of the page, so that only unused links have ended.
+	OnlyLinks bool `json:"only_links,omitempty"`
 	// RemoteCopy is set if it was the remote holder, and deletes its copy.
 	RemoteCopy bool `json:"remote_copy,omitempty"`
 	// Admitted names the members that joined by its invites. They stay.

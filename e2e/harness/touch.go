@@ -3,6 +3,7 @@ package harness
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
@@ -18,27 +19,72 @@ func (b *Tab) Touch(selector string) {
 	b.Drag(selector, 0.5)
 }
 
+// TouchTablet is TouchPhone for a small tablet on its side.
+func (b *Tab) TouchTablet() {
+	b.Do(chromedp.EmulateViewport(1024, 768, chromedp.EmulateMobile, chromedp.EmulateTouch))
+}
+
 // Drag puts a finger on an element, moves it, and lifts it. Each stop is a share of the element's width.
 func (b *Tab) Drag(selector string, stops ...float64) {
+	b.T.Helper()
+	box := b.reveal(selector)
+	var path []input.TouchPoint
+	for _, stop := range stops {
+		path = append(path, input.TouchPoint{X: box.X + stop*box.Width, Y: box.Y + box.Height/2})
+	}
+	b.stroke(0, path...)
+}
+
+// TouchTwice taps the middle of an element twice, 150 ms apart by the events' own times.
+func (b *Tab) TouchTwice(selector string) {
+	b.T.Helper()
+	box := b.reveal(selector)
+	middle, first := input.TouchPoint{X: box.X + box.Width/2, Y: box.Y + box.Height/2}, time.Now()
+	b.stroke(0, middle)
+	time.Sleep(150 * time.Millisecond)
+	b.stroke(time.Since(first)-150*time.Millisecond, middle)
+}
+
+// ScrollFrom puts a finger on an element, at a share of its width, and moves it straight up.
+func (b *Tab) ScrollFrom(selector string, share float64) {
+	b.T.Helper()
+	box := b.reveal(selector)
+	var path []input.TouchPoint
+	for step := range 8 {
+		path = append(path, input.TouchPoint{X: box.X + share*box.Width, Y: box.Y + box.Height/2 - float64(12*step)})
+	}
+	b.stroke(0, path...)
+}
+
+type rectangle struct{ X, Y, Width, Height float64 }
+
+func (b *Tab) reveal(selector string) (box rectangle) {
 	b.T.Helper()
 	element := "document.querySelector(" + Quote(selector) + ")"
 	b.Await(element + "?.checkVisibility()")
 	b.Eval(element + ".scrollIntoView({ block: 'center' }), window.drawn = false, requestAnimationFrame(() => requestAnimationFrame(() => (drawn = true)))")
 	b.Await("drawn")
-	var box struct{ X, Y, Width, Height float64 }
 	Must(b.T, json.Unmarshal([]byte(b.Eval("JSON.stringify("+element+".getBoundingClientRect())")), &box))
-	dispatch := func(event input.DispatchTouchEventParams) {
+	return box
+}
+
+// stroke moves a finger along a path. Its events say that they all happened a while ago, unless that is 0.
+func (b *Tab) stroke(ago time.Duration, path ...input.TouchPoint) {
+	event := input.DispatchTouchEventParams{Type: "touchStart"}
+	if ago != 0 {
+		event.Timestamp = input.TimeSinceEpoch(float64(time.Now().Add(-ago).UnixMicro()) / 1e6)
+	}
+	dispatch := func(points ...*input.TouchPoint) {
+		event.TouchPoints = append([]*input.TouchPoint{}, points...)
 		_, err := chromedp.Call(b.Ctx, input.DispatchTouchEvent, event)
 		Must(b.T, err)
 	}
-	event := input.DispatchTouchEventParams{Type: "touchStart"}
-	for _, stop := range stops {
-		event.TouchPoints = []*input.TouchPoint{{X: box.X + stop*box.Width, Y: box.Y + box.Height/2}}
-		dispatch(event)
+	for _, point := range path {
+		dispatch(&point)
 		event.Type = "touchMove"
 	}
-	event.Type, event.TouchPoints = "touchEnd", []*input.TouchPoint{}
-	dispatch(event)
+	event.Type = "touchEnd"
+	dispatch()
 }
 
 // InSight waits until an element with some text is wholly on the screen, and not dimmed.

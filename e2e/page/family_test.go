@@ -58,7 +58,7 @@ func TestEachTileWorksByTouchAndKey(t *testing.T) {
 	b.Enter(InTile("weight", "input"), kb.Home+"1\r")
 	b.InSight(".failure", "the most is 100")
 	b.Touch(".failure button")
-	b.Await("!document.querySelector('.failure') && document.querySelector('[data-tile=weight] input').value == 19.5")
+	b.Await("!document.querySelector('.failure') && document.querySelector('[data-tile=weight] input').value == '119.5'")
 
 	// What is being typed outlasts a deploy, and stays text.
 	b.Enter(InTile("note", "input"), "<u>tea")

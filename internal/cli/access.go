@@ -19,6 +19,10 @@ func keepTokensFlag(cmd *cobra.Command, keep *bool) {
 // sayEnded reports a removal or revocation. verb is its key in JSON, and sentence opens the text.
 func (a *app) sayEnded(verb, sentence, name string, ended *api.Ended) error {
 	return a.print(map[string]any{verb: name, "ended": ended}, func(p *page) {
+		if ended.OnlyLinks {
+			p.line("Nobody is signed in as %s. Any link for that name that has not been used is now void.", name)
+			return
+		}
 		p.line("%s %s.", sentence, name)
 		if len(ended.Tokens) > 0 {
 			p.line("These tokens ended with it: %s.", list(ended.Tokens))

@@ -60,9 +60,30 @@ func Fits(screen *view.Token, g *graph.Graph, c int) bool {
 	if !display.IsDisplay() || slices.ContainsFunc(display.Needs, func(need string) bool { return !slices.Contains(screen.Offers, need) }) {
 		return false
 	}
-	return screen.Role != view.FamilyRole || !slices.ContainsFunc(g.Tiles, func(t shape.Tile) bool {
-		return t.From == display.Name && t.SeenBy != nil && !slices.Contains(*t.SeenBy, screen.ScreenName())
+	return screen.Role != view.FamilyRole || !isHidden(g, c, screen.ScreenName())
+}
+
+// isHidden goes by a display's own tiles. Without any, it is hidden from a person if anything that leads to it is.
+func isHidden(g *graph.Graph, display int, person string) (hidden bool) {
+	var secrets []int
+	hasTile := false
+	for i := range g.Tiles {
+		t := &g.Tiles[i]
+		own, hides := t.From == g.Components[display].Name, t.SeenBy != nil && !slices.Contains(*t.SeenBy, person)
+		if hasTile, hidden = hasTile || own, hidden || own && hides; hides {
+			secrets = append(secrets, g.Subjects(t)...)
+		}
+	}
+	if hasTile || secrets == nil {
+		return hidden
+	}
+	seen := map[int]bool{}
+	g.Upstream(display, func(c int) bool {
+		again := seen[c]
+		seen[c], hidden = true, hidden || slices.Contains(secrets, shape.Link{Component: c}.Written(g.Components).Component)
+		return !again && !hidden
 	})
+	return hidden
 }
 
 // Showable lists, in order, the displays that one of the paired screens fits, whether or not it is open.

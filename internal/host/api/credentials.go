@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/api"
@@ -13,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/lang/tiles"
 )
 
 func issuerName(view *view.View, issuer view.Issuer) string {
@@ -91,7 +93,9 @@ func revokeToken(r *Request) (any, error) {
 	v := r.Body.View()
 	// A slip in the name must not pass for a revocation.
 	i := slices.IndexFunc(v.Tokens, func(t view.Token) bool { return t.Name == request.Name })
-	if i < 0 {
+	if person, isPage := strings.CutPrefix(request.Name, api.PersonPrefix); i < 0 && isPage && tiles.IsPerson(person) {
+		return voidLinks(r, request.Name)
+	} else if i < 0 {
 		return nil, api.Errorf(body.Rejected, "no token is named %q", request.Name)
 	}
 	token := v.Tokens[i]

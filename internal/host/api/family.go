@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -56,9 +57,28 @@ func screenOffers(v *view.View, words []string) ([]string, error) {
 	return offers, nil
 }
 
-var errSpent = api.Errorf(api.Denied, "this name has signed in by another link since this one was made; `bodyline page` prints a new one")
+var errSpent = api.Errorf(api.Denied, "this name has been revoked, or has signed in by another link, since this one was made; `bodyline page` prints a new one")
 
-// checkUnspent fails if the link's person has signed in since it was made, at any host. Otherwise a link
+// voidLinks revokes a name under which nobody is signed in. Only the host that made a link knows of it, so the chain has to tell that one.
+func voidLinks(r *Request, name string) (any, error) {
+	ending := view.Ending{Secret: ident.Sum(api.NewSecret()), Name: name}
+	if _, err := access.Submit(r.Context(), r.Body, record.Command{End: &ending}); err != nil {
+		return nil, err
+	}
+	// A link may have been used just before that record.
+	if _, err := access.UpToDate(r.Context(), r.Body); err != nil {
+		return nil, access.WithDoubt(err, true)
+	}
+	report := api.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
+	tokens := r.Body.View().Tokens
+	if i := slices.IndexFunc(tokens, func(t view.Token) bool { return t.Name == name }); i >= 0 {
+		return report, revoke(r.Context(), r.Body, view.Ending{Secret: tokens[i].Secret, Name: name})
+	}
+	report.OnlyLinks = true
+	return report, nil
+}
+
+// checkUnspent fails if the link's person has signed in or been revoked since it was made, at any host. Otherwise a link
 // that was left over would undo the revocation of that sign-in.
 func (p pass) checkUnspent(ctx context.Context) error {
 	b := p.issuer.Body
@@ -75,7 +95,7 @@ func (p pass) checkUnspent(ctx context.Context) error {
 			break
 		} else if err := json.Unmarshal(link.Record, &c); err != nil {
 			return err
-		} else if c.Grant != nil && c.Grant.Name == api.PersonPrefix+p.person {
+		} else if name := api.PersonPrefix + p.person; c.Grant != nil && c.Grant.Name == name || c.End != nil && c.End.Name == name {
 			return errSpent
 		} else if link.Height == p.height+1 {
 			return nil

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/api"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
@@ -31,7 +30,7 @@ func (b *board) narrow(person string) *board {
 	var hidden []int
 	for _, t := range b.Tiles {
 		if !among(t.SeenBy) {
-			hidden = append(hidden, b.subjects(t)...)
+			hidden = append(hidden, b.program.Subjects(&t.Tile)...)
 		}
 	}
 	for _, whole := range b.Tiles {
@@ -45,21 +44,6 @@ func (b *board) narrow(person string) *board {
 		}
 	}
 	return own
-}
-
-// subjects returns the components whose values a tile shows or sets. An output or a history repeats those that it reads.
-func (b *board) subjects(t *boardTile) (all []int) {
-	for _, name := range []string{t.From, t.Set} {
-		if c, known := b.program.Index(name); known {
-			all = append(all, c)
-			if spec := &b.program.Components[c]; spec.Edge == shape.Output || spec.History {
-				for _, link := range spec.From {
-					all = append(all, link.Written(b.program.Components).Component)
-				}
-			}
-		}
-	}
-	return all
 }
 
 // causesOf names the components that can be in a tile's traces, as the program stands.

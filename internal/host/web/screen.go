@@ -21,7 +21,8 @@ import (
 
 // A screen's tab holds one response open, whose end closes the screen at once. It also calls every second, and a tab that has
 // been silent for screenLease is closed too. That only decides when its displays move: the judge refuses what it confirms later.
-const screenLease = 3500 * time.Millisecond
+// The host writes at every screenBeat, so that the tab can tell a dead response from an idle one.
+const screenLease, screenBeat = 3500 * time.Millisecond, time.Second
 
 var errNoScreen = api.Errorf(api.Forbidden, "this sign-in is no screen; `bodyline page --for NAME --screen` makes one")
 
@@ -38,7 +39,7 @@ type tab struct {
 	more chan struct{}
 }
 
-// screenLine is one line of that response. The first has Session and Name. Each later one has Held, or else a Tenure's Values or Earlier.
+// screenLine is one line of that response. The first has Session and Name. Each later one has Held, or else a Tenure's Values or Earlier, or nothing.
 type screenLine struct {
 	Session string         `json:"session,omitempty"`
 	Name    string         `json:"name,omitempty"`
@@ -168,12 +169,15 @@ func (t *tab) serve(ctx context.Context, w http.ResponseWriter, first screenLine
 	controller, encoder := http.NewResponseController(w), json.NewEncoder(w)
 	_ = controller.SetWriteDeadline(time.Time{})
 	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now()) })()
+	beats := time.Tick(screenBeat)
 	for err := encoder.Encode(first); err == nil && controller.Flush() == nil; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.run.Done():
 			return
+		case <-beats:
+			err = encoder.Encode(screenLine{})
 		case <-t.more:
 		}
 		t.mu.Lock()

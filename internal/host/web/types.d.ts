@@ -114,7 +114,7 @@ export interface Face {
   close?(): void;
 }
 
-export type FaceMaker = (tile: Tile, send: (json: string) => void) => Face;
+export type FaceMaker = (tile: Tile, send: (json: string) => Promise<boolean>) => Face;
 
 declare global {
   interface Window {

@@ -82,7 +82,7 @@ async function watch() {
   }
 }
 
-byId("sign-out").onclick = signOut;
+byId("sign-out").onclick = () => signOut();
 byId("to-home").setAttribute("href", home);
 setInterval(markIfOld, 250);
 document.addEventListener("visibilitychange", markIfOld);

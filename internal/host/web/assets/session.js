@@ -68,6 +68,8 @@ function keep(token) {
 
 // signIn trades the link's pass for a token, if the address has one.
 export async function signIn() {
+  // These are the newest things that the page uses. Without them each request would fail, as if no host answered.
+  if (!AbortSignal.any || !URL.canParse) throw new SignedOut("This browser is too old for the page, which needs Chrome 120, Safari 17.4, Firefox 124 or later.");
   // A link that is pasted into this tab changes only the fragment, which loads nothing.
   addEventListener("hashchange", () => location.reload());
   const pass = location.hash.slice(1);
@@ -146,7 +148,7 @@ const pulseFor = (token) => call(`/v1/page/pulse?body=${encodeURIComponent(body)
 const accepted = (token) => succeeds(call(`/v1/page/tiles?body=${encodeURIComponent(body)}`, { token }));
 export const mayVouch = (response) => response.headers.get("Bodyline-May-Vouch") === "true";
 const isOwners = (token) => pulseFor(token).then(mayVouch);
-const end = (token) => succeeds(call("/v1/page/logout", { method: "POST", token }));
+const end = (token, origins = [location.origin]) => succeeds(Promise.any(origins.map((origin) => call(`${origin}/v1/page/logout`, { method: "POST", token }))));
 
 export function showSignedOut(reason) {
   localStorage.removeItem(sightSlot);
@@ -155,12 +157,13 @@ export function showSignedOut(reason) {
   setText(byId("why-signed-out"), reason);
 }
 
-// signOut forgets the token here in any case, and says if the Body has not revoked it too.
-export async function signOut() {
+// signOut forgets the token here in any case, and says if the Body has not revoked it too. It asks at all the origins, since any may be down.
+/** @param {string[]} [origins] */
+export async function signOut(origins) {
   const token = localStorage.getItem(slot);
   localStorage.removeItem(slot);
   showSignedOut("You have signed out.");
-  if (!(await end(token))) showSignedOut("This browser has forgotten its token, but the Body could not revoke it. `bodyline token list` shows it.");
+  if (!(await end(token, origins))) showSignedOut("This browser has forgotten its token, but the Body could not revoke it. `bodyline token list` shows it.");
 }
 
 // continueAt opens another member's page, and hands it the token without putting that in an address.

@@ -68,7 +68,14 @@ export function showWhy(title, ask) {
 
   before.onchange = () => load(few);
   sheet.ariaLabel = title;
-  sheet.onclose = () => sheet.remove();
+  // A sheet covers all else, and a screen's values count as shown, so those move into it meanwhile.
+  const [screen, place] = [document.getElementById("screen"), new Comment()];
+  screen?.replaceWith(place);
+  if (screen) sheet.prepend(screen);
+  sheet.onclose = () => {
+    if (screen) place.replaceWith(screen);
+    sheet.remove();
+  };
   document.body.append(sheet);
   sheet.showModal();
   void load(few);

@@ -7,20 +7,25 @@ import { entered, spell } from "./words.js";
 
 // More choices than this make a list.
 const mostButtons = 5;
-// The same button again within this many milliseconds is a bounce.
+// The same gesture again within this many milliseconds is a bounce.
 const bounce = 500;
+
+// bounceGuard returns a test of whether an event is a new gesture. what tells one that means something else from a repeat.
+function bounceGuard() {
+  let last = { what: "", at: -Infinity };
+  return (/** @type {Event} */ { timeStamp: at }, /** @type {string} */ what) => {
+    const isNew = what !== last.what || at - last.at > bounce;
+    last = { what, at };
+    return isNew;
+  };
+}
 
 /** @type {FaceMaker} */
 export function buttons(tile, send) {
   const choices = tile.choices ?? [];
   if (choices.length > mostButtons) return list(tile, send);
-  let last = { json: "", at: 0 };
-  const all = choices.map(({ label, json }) =>
-    button(label, (/** @type {Event} */ { timeStamp: at }) => {
-      if (json !== last.json || at - last.at > bounce) send(json);
-      last = { json, at };
-    }),
-  );
+  const isNew = bounceGuard();
+  const all = choices.map(({ label, json }) => button(label, (/** @type {Event} */ event) => isNew(event, json) && send(json)));
   // A lone button is an action, and has no state to show.
   const show = (/** @type {Value} */ { json }) => all.length > 1 && all.forEach((each, i) => (each.ariaPressed = String(json === choices[i].json)));
   return { below: el("div.segments", all), show };
@@ -46,6 +51,9 @@ export function toggle(tile, send) {
   // While nobody knows which way it stands, either way is offered.
   const either = buttons({ ...tile, choices: [{ label: tile.off ?? "Off", json: "false" }, { label: tile.on ?? "On", json: "true" }] }, send);
   const below = el("div");
+  // The second tap of a pair can land on the switch that the first has put in the buttons' place. A key's click has no detail.
+  const isNew = bounceGuard();
+  below.addEventListener("click", (event) => isNew(event, event.detail ? "tap" : "key") || event.stopPropagation(), true);
   return {
     below,
     show({ json }) {
@@ -66,21 +74,34 @@ export function slider(tile, send) {
     range.ariaValueText = beside.textContent;
     range.style.setProperty("--filled", String((range.valueAsNumber - min) / (max - min)));
   };
-  let held = false;
+  /** @type {Value} */
+  let present = {};
+  const restore = () => {
+    range.value = entered(present.json) || String(min);
+    draw(present);
+  };
+  // The thumb jumps to a finger before the browser knows that it scrolls. That cancels the pointer, and the change still comes when the finger lifts.
+  let [held, scrolls] = [false, false];
+  range.addEventListener("pointercancel", () => {
+    scrolls = true;
+    restore();
+  });
+  for (const begin of ["pointerdown", "keydown"]) range.addEventListener(begin, () => (scrolls = false));
+  for (const end of ["touchend", "touchcancel"]) range.addEventListener(end, () => setTimeout(() => (scrolls = false)));
   range.oninput = () => {
+    if (scrolls) return restore();
     held = true;
     draw({ json: range.value });
   };
   // A thumb that is put back where it was makes no change.
   for (const end of ["pointerup", "pointercancel", "touchend", "blur", "change"]) range.addEventListener(end, () => (held = false));
-  range.addEventListener("change", () => send(range.value));
+  range.addEventListener("change", () => (scrolls ? restore() : send(range.value)));
   return {
     beside,
     below: range,
     show(value) {
-      if (held) return;
-      range.value = entered(value.json) || String(min);
-      draw(value);
+      present = value;
+      if (!held) restore();
     },
   };
 }
@@ -98,13 +119,16 @@ export function entry(tile, send) {
   });
   if (numeric) askForNumber(field, tile.sends, (tile.min ?? -1) < 0);
   const form = el("form.submit", field, tile.unit && el("span.unit", tile.unit), el("button.plain", "Set"));
-  // What has been typed stays until it is set, or given up with Escape. Its button stands out meanwhile.
+  // What has been typed stays until it is saved, or given up with Escape. Its button stands out meanwhile.
   field.oninput = () => form.classList.add("edited");
   field.onkeydown = ({ key }) => void (key === "Escape" && form.classList.remove("edited"));
-  form.onsubmit = (event) => {
+  const isNew = bounceGuard();
+  form.onsubmit = async (event) => {
     event.preventDefault();
-    form.classList.remove("edited");
-    send(tile.optional && field.value === "" ? "null" : (numeric && numberJSON(field.value, tile.sends)) || JSON.stringify(field.value));
+    const typed = field.value;
+    if (!isNew(event, typed)) return;
+    const saved = await send(tile.optional && typed === "" ? "null" : (numeric && numberJSON(typed, tile.sends)) || JSON.stringify(typed));
+    if (saved && field.value === typed) form.classList.remove("edited");
   };
   return {
     below: form,

@@ -5,7 +5,7 @@ import { notice } from "../dock.js";
 import { arrange, byId, el, fieldById, series, setText, whileHidden } from "../dom.js";
 import { beScreen } from "../screen/screen.js";
 import { body, continueAt, keepSight, keptSight, pasteLink, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
-import { ask, callHost, host, identity, members, sleep, untilHurried } from "./reach.js";
+import { allOrigins, ask, callHost, host, identity, members, sleep, untilHurried } from "./reach.js";
 import { checkSpares } from "./spares.js";
 import { TileView } from "./tile.js";
 import { moment } from "./words.js";
@@ -150,7 +150,7 @@ byId("to-hosts").onclick = (event) => {
   continueAt(new URL(host.origin).host, identity, "/hosts");
 };
 byId("find").oninput = filter;
-byId("sign-out").onclick = () => confirm("Sign out? Signing in again takes a new QR code or link.") && signOut();
+byId("sign-out").onclick = () => confirm("Sign out? Signing in again takes a new QR code or link.") && signOut(allOrigins());
 byId("paste").onsubmit = (event) => {
   event.preventDefault();
   pasteLink(fieldById("link").value);

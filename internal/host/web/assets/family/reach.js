@@ -29,6 +29,9 @@ export const originsOf = (/** @type {Entrance} */ { addrs = [], relayed = [] }) 
     .filter((url) => URL.canParse(url))
     .map((url) => new URL(url).origin);
 
+// allOrigins begins with that of the host in use.
+export const allOrigins = () => [...new Set([host.origin, location.origin, ...members.flatMap(originsOf)])];
+
 /** @param {string} origin @returns {Promise<Now>} */
 export const askAt = async (origin) => (await call(`${origin}/v1/page/now`, { patience })).json();
 
@@ -53,9 +56,8 @@ export async function ask() {
   };
   const first = attempt(host.origin);
   const prompt = await Promise.race([first, sleep(headStart)]).catch(() => null);
-  const others = new Set(prompt ? [] : [location.origin, ...members.flatMap(originsOf)]);
-  others.delete(host.origin);
-  const { origin, now, ahead } = await Promise.any([first, ...[...others].map(attempt)]).catch((/** @type {AggregateError} */ failures) => {
+  const others = prompt ? [] : allOrigins().slice(1);
+  const { origin, now, ahead } = await Promise.any([first, ...others.map(attempt)]).catch((/** @type {AggregateError} */ failures) => {
     if (answers.length) return answers[0];
     throw failures.errors.find((error) => error instanceof SignedOut) ?? failures;
   });

@@ -21,6 +21,17 @@ export function reading(tile) {
   };
 }
 
+// Pictures come one at a time. A browser opens only six connections to a host, and a tap or a screen's call must find one free.
+/** @type {Promise<unknown>} */
+let lastPicture = Promise.resolve();
+
+/** @param {{name: string}} tile */
+function fetchPicture(tile) {
+  const content = lastPicture.then(async () => (await callHost(`${pathOf(tile)}/picture`, { patience: 30000 })).blob());
+  lastPicture = content.catch(() => {});
+  return content;
+}
+
 /** @type {FaceMaker} */
 export function picture(tile) {
   const [image, remark] = [Object.assign(new Image(), { alt: tile.label, hidden: true }), el("p.none", "No picture yet")];
@@ -37,7 +48,7 @@ export function picture(tile) {
       if (seq === shown || loading) return;
       loading = true;
       try {
-        const content = await (await callHost(`${pathOf(tile)}/picture`, { patience: 30000 })).blob();
+        const content = await fetchPicture(tile);
         URL.revokeObjectURL(image.src);
         [image.src, shown] = [URL.createObjectURL(content), seq];
       } catch (error) {

@@ -38,7 +38,7 @@ export class TileView {
   constructor(tile, maySend, seesAll) {
     const as = tile.set && (!maySend || tile.locked) ? "reading" : tile.as;
     this.tile = tile;
-    this.#face = faces[as](tile, (json) => void this.#send(json).then(hurry));
+    this.#face = faces[as](tile, (json) => this.#send(json).finally(() => hurry()));
     this.element = el(`article.card.as-${as}`, el("div.top", el("h3", tile.label), this.#face.beside), this.#face.below, this.#note);
     this.element.dataset.tile = tile.name;
     this.element.classList.toggle("narrow", as === "switch" || as === "reading" || tile.choices?.length === 1);
@@ -70,9 +70,9 @@ export class TileView {
     setText(this.#note, sending ? "Sending…" : stopped ? (age ? `Old: ${age}` : stuck ? "May be out of date" : "Not running") : saved ? "Saved" : age);
   }
 
-  /** @param {string} json */
+  /** @param {string} json @returns {Promise<boolean>} whether this call has saved it */
   async #send(json) {
-    if (this.#wish?.json === json && !this.#wish.savedAt) return; // An impatient tap counts with the one that is on its way.
+    if (this.#wish?.json === json && !this.#wish.savedAt) return false; // An impatient tap counts with the one that is on its way.
     /** @type {{json: string, savedAt?: number}} */
     const wish = (this.#wish = { json });
     forgive(this.tile.name);
@@ -86,5 +86,6 @@ export class TileView {
       complain(this.tile.name, `${fullName(this.tile)}: “${inWords(this.tile, json)}” ${unsure ? "may or may not have gone through" : "did not go through"}`, reason);
     }
     this.#draw();
+    return saved;
   }
 }

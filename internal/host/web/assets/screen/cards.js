@@ -2,6 +2,7 @@
 
 /** @import { HeldDisplay, ScreenPart, ScreenValue } from "../../types.js" */
 import { byId, counted, el, setText, when } from "../dom.js";
+import { fit } from "./fit.js";
 
 // A card keeps more values than come at once.
 const kept = 20;
@@ -27,7 +28,7 @@ function drop(item) {
 /** @param {string} name @returns {Card} */
 function newCard(name) {
   const [title, state, list] = [el("h3"), el("span.quiet"), el("ol")];
-  const element = el("article.card", el("div.caption-line", title, state), list);
+  const element = el("article.card", el("div.caption-line", title, state, el("span.quiet.rest")), list);
   [element.dataset.display, list.ariaLive] = [name, "polite"];
   byId("screen-cards").append(element);
   const card = { element, title, state, list, tenure: 0 };
@@ -42,10 +43,10 @@ export function hold(held) {
     const card = cards.get(name) ?? newCard(name);
     if (Number(items(card)[0]?.dataset.seq) < after) items(card).forEach(drop); // Another screen has shown later ones.
     clearTimeout(card.removal);
+    if (card.tenure !== tenure) setText(card.state, "");
     card.element.dataset.tenure = String((card.tenure = tenure));
     card.element.classList.remove("left");
     setText(card.title, label);
-    setText(card.state, "");
   }
   for (const [name, card] of cards) {
     if (!card.tenure || held.some((display) => display.name === name)) continue;
@@ -56,23 +57,42 @@ export function hold(held) {
       items(card).forEach(drop);
       card.element.remove();
       cards.delete(name);
+      fit();
     }, linger);
   }
+  fit();
 }
 
+// A picture is decoded so many letters at a time, so that a slow tablet still calls its host meanwhile.
+const slice = 1 << 18;
+
+/** @param {string} text */
+async function fromBase64(text) {
+  const pieces = [];
+  for (let at = 0; at < text.length; at += slice) {
+    if (at) await new Promise((resolve) => setTimeout(resolve));
+    const letters = atob(text.slice(at, at + slice));
+    const bytes = new Uint8Array(letters.length);
+    for (let i = 0; i < bytes.length; i++) bytes[i] = letters.charCodeAt(i);
+    pieces.push(bytes);
+  }
+  return pieces;
+}
+
+// partOf resolves once a picture is ready to be painted.
 /** @param {ScreenPart} part */
-function partOf({ name, text, picture, type }) {
+async function partOf({ name, text, picture, type }) {
   if (!picture) return el("p", name && el("span.quiet", name), el("bdi", text));
-  const letters = atob(picture);
-  const content = new Uint8Array(letters.length).map((_, i) => letters.charCodeAt(i));
-  return Object.assign(new Image(), { alt: name ?? "Picture", src: URL.createObjectURL(new Blob([content], { type })) });
+  const image = Object.assign(new Image(), { alt: name ?? "Picture", src: URL.createObjectURL(new Blob(await fromBase64(picture), { type })) });
+  await image.decode().catch(() => (image.alt = "The picture is damaged"));
+  return image;
 }
 
 /** @param {ScreenValue} value */
-function itemOf({ seq, time, again, missed, parts }) {
+async function itemOf({ seq, time, again, missed, parts }) {
   const remarks = [time ? when(time) : "Shown earlier", again && "may have been shown before", missed && `${counted(missed, "value")} before it ${missed > 1 ? "were" : "was"} not kept`];
-  const item = el("li", el("div.parts", parts.map(partOf)), el("p.remarks", remarks.filter(Boolean).join(" · ")));
-  item.dataset.seq = String(seq);
+  const item = el("li", el("div.parts", await Promise.all(parts.map(partOf))), el("p.remarks", remarks.filter(Boolean).join(" · ")));
+  [item.dataset.seq, item.dataset.missed] = [String(seq), String(missed ?? 0)];
   item.classList.toggle("again", Boolean(again));
   item.classList.toggle("earlier", !time);
   item.classList.toggle("brief", parts.length < 3 && parts.every(({ text = "" }) => text.length <= longestBig));
@@ -81,23 +101,29 @@ function itemOf({ seq, time, again, missed, parts }) {
 
 const cardOf = (/** @type {number} */ tenure) => [...cards.values()].find((card) => card.tenure === tenure);
 
-// draw resolves once the values' pictures are ready to be painted.
+// draw resolves once the latest of the values is in sight at the next frame.
 /** @param {number} tenure @param {ScreenValue[]} values */
 export async function draw(tenure, values) {
+  const added = await Promise.all(values.map(itemOf));
   const card = cardOf(tenure);
-  if (!card) throw new Error("the display has left");
+  if (!card) {
+    added.forEach(drop);
+    throw new Error("the display has left");
+  }
   items(card).filter((item) => Number(item.dataset.seq) >= values[0].seq).forEach(drop);
-  const added = values.map(itemOf);
   added.forEach((item) => card.list.prepend(item));
+  const missed = items(card).reduce((sum, item) => sum + Number(item.dataset.missed), 0);
+  setText(card.state, missed ? `${counted(missed, "earlier value")} not kept` : "");
   items(card).slice(kept).forEach(drop);
   card.list.scrollTop = 0;
+  fit();
   card.element.scrollIntoView({ block: "nearest" });
-  const images = added.flatMap((item) => [...item.querySelectorAll("img")]);
-  await Promise.all(images.map((image) => image.decode().catch(() => (image.alt = "The picture is damaged"))));
 }
 
 /** @param {number} tenure @param {ScreenValue} value */
-export function drawEarlier(tenure, value) {
-  const card = cardOf(tenure);
-  if (card && !items(card).length) card.list.append(itemOf(value));
+export async function drawEarlier(tenure, value) {
+  const [item, card] = [await itemOf(value), cardOf(tenure)];
+  if (!card || items(card).length) return drop(item);
+  card.list.append(item);
+  fit();
 }

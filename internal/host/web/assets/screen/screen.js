@@ -5,6 +5,7 @@ import { byId, whileHidden } from "../dom.js";
 import { ask, host, sleep } from "../family/reach.js";
 import { call, Refusal, SignedOut } from "../session.js";
 import { draw, drawEarlier, hold, say } from "./cards.js";
+import { overflows } from "./fit.js";
 
 // The tab calls its host this often, in milliseconds. What it hears is current only for the lease after a call that was answered.
 // The host waits longer than that before it gives the tab up.
@@ -17,11 +18,16 @@ const frame = () => new Promise(requestAnimationFrame);
 // One clock stands still while the device sleeps, and the other can be set back.
 const now = () => [performance.now(), Date.now()];
 
-/** @param {Response} response @returns {AsyncGenerator<ScreenLine>} */
-async function* linesOf(response) {
+// linesOf calls dead if nothing comes for the lease. The host writes at every beat, and the tab's calls go by another connection.
+/** @param {Response} response @param {() => void} dead @returns {AsyncGenerator<ScreenLine>} */
+async function* linesOf(response, dead) {
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+  const read = () => {
+    const silence = setTimeout(dead, lease);
+    return reader.read().finally(() => clearTimeout(silence));
+  };
   let begun = "";
-  for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+  for (let piece = await read(); !piece.done; piece = await read()) {
     const lines = piece.value.split("\n");
     lines[0] = begun + lines[0];
     begun = lines.pop() ?? "";
@@ -35,6 +41,7 @@ async function serve(origin) {
   const over = new AbortController();
   const { signal } = over;
   const end = () => over.abort();
+  const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
   let [path, answered] = [`${origin}/v1/page/screen`, now()];
   const isCurrent = () => {
     if (document.hidden || now().some((time, i) => time - answered[i] > lease)) end();
@@ -60,7 +67,7 @@ async function serve(origin) {
   }
 
   try {
-    for await (const { session, name, held, tenure = 0, values, earlier } of linesOf(await call(path, { signal, patience: Number.MAX_SAFE_INTEGER }))) {
+    for await (const { session, name, held, tenure = 0, values, earlier } of linesOf(await call(path, { signal, patience: Number.MAX_SAFE_INTEGER }), end)) {
       if (!isCurrent()) break;
       if (session) {
         path += `/${session}`;
@@ -68,9 +75,13 @@ async function serve(origin) {
         keepCalling().catch(end);
       }
       if (held) hold(held);
-      if (earlier) drawEarlier(tenure, earlier);
+      if (earlier) await drawEarlier(tenure, earlier);
+      if (!values) continue;
+      await draw(tenure, values);
       // The second frame begins once the first has been painted.
-      if (values) draw(tenure, values).then(frame).then(frame).then(() => tell({ tenure, seq: values.at(-1)?.seq })).catch(end);
+      const painted = frame().then(frame);
+      painted.then(() => tell({ tenure, seq: values.at(-1)?.seq })).catch(end);
+      if (overflows()) await Promise.race([painted, ended]); // The next value may scroll these out of sight.
     }
   } catch (error) {
     if (!signal.aborted) throw error;
