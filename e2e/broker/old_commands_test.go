@@ -244,6 +244,7 @@ func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	hosts, lock, phone := doorOfThreeHosts(t, expiringLock, 0, Lasting("phone"))
+	phone.ShowThatItHears()
 	hosts[2].Signal(syscall.SIGSTOP)
 	time.Sleep(time.Second) // Its threads stop one by one.
 	unlock := &packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1}
@@ -255,6 +256,8 @@ func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 	lock.Expect("lock", "ring")
 	// This connection has not carried it before, so it is from the lost one, though it follows a new message.
 	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("open"), QoS: 1, PacketID: 8, Duplicate: true})
+	NextPacket[*packets.Puback](phone)
+	phone.ShowThatItHears()
 	for _, again := range []bool{false, true} {
 		phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("knock"), QoS: 1, PacketID: 9, Duplicate: again})
 		lock.Expect("lock", "knock")
@@ -268,6 +271,7 @@ func TestACommandThatIsSentAgainAfterAnOutageOfAllKeepsItsAge(t *testing.T) {
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
 	phone := ConnectWire(t, h.Addr, Lasting("phone"))
+	phone.ShowThatItHears()
 	h.Kill()
 	time.Sleep(8 * time.Second)
 	h.Serve(t)
@@ -286,11 +290,12 @@ func TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge(t *testing.T) {
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
 	lock := ConnectWire(t, h.Addr, Lasting("lock"))
-	ConnectWire(t, h.Addr, Lasting("phone"))
+	ConnectWire(t, h.Addr, Lasting("phone")).ShowThatItHears()
 	lock.Subscribe("lock", 0)
 	time.Sleep(7 * time.Second)
 	phone := RepeatAfterABreak(t, h.Addr, "phone", "phone", "unlock")
-	time.Sleep(1500 * time.Millisecond)
+	phone.ShowThatItHears()
+	time.Sleep(6 * time.Second)
 	phone.Send(&packets.Pingreq{})
 	NextPacket[*packets.Pingresp](phone)
 	RepeatAfterABreak(t, h.Addr, "phone", "phone", "ring") // It was first sent after the ping.
@@ -330,15 +335,16 @@ func TestAnOrderlyCloseDoesNotRenewACommandThatAProxyLost(t *testing.T) {
 	lock.Expect("lock", "ring")
 }
 
-// The phone's link broke just after its CONNACK, and its host dies before it has noticed.
+// The phone's link broke just after its last answer, and its host dies before it has noticed.
 func TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAge(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts, lock, _ := doorOfThreeHosts(t, strings.Replace(expiringLock, `"5s"`, `"15s"`, 1), 0, Lasting("phone"))
+	hosts, lock, phone := doorOfThreeHosts(t, strings.Replace(expiringLock, `"5s"`, `"15s"`, 1), 0, Lasting("phone"))
+	phone.ShowThatItHears()
 	time.Sleep(20 * time.Second)
 	hosts[2].Kill()
 	time.Sleep(3 * time.Second) // The leader misses that host meanwhile.
-	phone := RepeatAfterABreak(t, hosts[1].Addr, "phone", "phone", "unlock")
+	phone = RepeatAfterABreak(t, hosts[1].Addr, "phone", "phone", "unlock")
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }

@@ -75,6 +75,14 @@ func RepeatAfterABreak(t *testing.T, addr, client, topic, payload string) *WireC
 	return c
 }
 
+// ShowThatItHears has the client reply to an answer, by which the broker knows that it has had all earlier ones.
+func (c *WireClient) ShowThatItHears() {
+	c.T.Helper()
+	c.Send(&packets.Publish{PacketID: 100, QoS: 2, Topic: "unheard"})
+	c.Send(&packets.Pubrel{PacketID: NextPacket[*packets.Pubrec](c).PacketID})
+	NextPacket[*packets.Pubcomp](c)
+}
+
 // Expect takes the next packet, which must be this message, and acknowledges it at QoS 1.
 func (c *WireClient) Expect(topic, payload string) *packets.Publish {
 	c.T.Helper()

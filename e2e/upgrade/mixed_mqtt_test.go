@@ -80,11 +80,12 @@ func TestARepeatAmidAnUpgradeKeepsItsAge(t *testing.T) {
 	pi.Do("set", "mqtt-anonymous", "true")
 	pi.Deploy("mqtt_in \"phone\" {\ntopic = \"phone\"\npayload = string\n}\nmqtt_out \"lock\" {\nfrom = phone\ntopic = \"lock\"\nexpiry = \"5s\"\n}")
 	lock := ConnectWire(t, pi.Addr, Lasting("lock"))
-	ConnectWire(t, pi.Addr, Lasting("phone"))
+	ConnectWire(t, pi.Addr, Lasting("phone")).ShowThatItHears()
 	lock.Subscribe("lock", 0)
 	time.Sleep(7 * time.Second)
 	phone := RepeatAfterABreak(t, pi.Addr, "phone", "phone", "unlock")
 	time.Sleep(1500 * time.Millisecond)
+	phone.ShowThatItHears()
 	phone.Publish("battery", "full", false)
 	RepeatAfterABreak(t, pi.Addr, "phone", "phone", "ring") // It was first sent after that message.
 	lock.Expect("lock", "ring")

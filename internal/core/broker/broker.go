@@ -193,15 +193,11 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	if b.facts.View.Held && !facts.View.Held {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
-	dated := b.datesRepeats()
 	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
 		b.level, b.hops = b.store.bytes, nil
 	}
 	if !b.isShort() {
 		b.lastEqualPart = 0
-	}
-	if !dated && b.datesRepeats() {
-		b.storeLosses()
 	}
 	b.followProgram()
 	b.keepPulse()
@@ -280,8 +276,8 @@ func (b *Broker) newID() uint64 {
 	return b.lastID
 }
 
-// handle takes one event. Only a session's present connection speaks for it, which fences every earlier one.
-func (b *Broker) handle(l *listener, e brokerlink.Event) {
+// handle takes one event, which has taken so long from its host. Only a session's present connection speaks for it, which fences every earlier one.
+func (b *Broker) handle(l *listener, e brokerlink.Event, onItsWay time.Duration) {
 	b.store.effort += brokerlink.Weight(len(e.Body))
 	if e.IsAwaited() {
 		b.hurry()
@@ -291,7 +287,7 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 	s := l.sessions[e.Conn]
 	plain, wait := e.Unaged()
 	if e.Kind != brokerlink.Close { // Unlike a Quit, that does not say when its client last spoke.
-		b.heard, b.heardAfter = s, wait
+		b.heard, b.heardAfter = s, wait+onItsWay.Truncate(time.Millisecond)
 	}
 	if plain.Kind == brokerlink.Close {
 		e = plain
@@ -313,6 +309,7 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 // handleFor reports whether the event made sense.
 func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 	b.noteAlive(s, e.Kind)
+	b.noteReply(s, e)
 	switch e.Kind {
 	case brokerlink.Close:
 		return b.farewell(s, e)
@@ -327,6 +324,7 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		return b.dropsBelated(s, e) || b.takePublish(s, e)
 	case brokerlink.Duplicate:
 		s.duplicate = e.Packet
+		b.touch(s) // An election may come before the message.
 	case brokerlink.Seed:
 		return b.seed(s, e)
 	case brokerlink.Release:

@@ -51,10 +51,9 @@ func (b *Broker) admit(next *successor, known bool) {
 	s.terms = terms{
 		heritage: heritage{Inherited: b.facts.View.Inherited, Held: b.isHeld(s)}, renewal: s.renewal, Overflowed: s.Overflowed, LeftGroup: s.LeftGroup,
 		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Came: next.Came, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,
-		LostAt: s.LostAt, RepeatsFrom: s.RepeatsFrom,
 	}
 	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s
-	s.unwritten, s.unsure, s.movedAt, s.resubscribeBy = 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
+	s.unwritten, s.unsure, s.duplicate, s.movedAt, s.resubscribeBy = 0, 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
 	s.oweAll()
 	b.noteWill(s)
 	b.greetNewcomer(s)
@@ -230,7 +229,6 @@ func (b *Broker) discard(s *session) {
 		s.waiting.pop()
 	}
 	b.report(s)
-	b.dropTrail(s)
 	s.deleted = true
 }
 

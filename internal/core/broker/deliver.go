@@ -79,6 +79,9 @@ func (b *Broker) advance(s *session) bool {
 	return true
 }
 
+// replyTo has the event with which a client takes a delivery at each QoS.
+var replyTo = [...]brokerlink.EventKind{1: brokerlink.Complete, 2: brokerlink.Receive}
+
 // send delivers a message for the first time.
 func (b *Broker) send(s *session, it *item) {
 	if s.Port != nil {
@@ -88,6 +91,7 @@ func (b *Broker) send(s *session, it *item) {
 	var packet uint16
 	if it.qos > 0 {
 		packet = s.launch(it)
+		b.expectReply(s, replyTo[it.qos], packet)
 		b.touch(s)
 	}
 	b.deliver(s, it, packet, false)

@@ -52,7 +52,7 @@ func (b *Broker) lastHeard(l *listener) view.Noted {
 func (b *Broker) noteHeardAt(s *session) {
 	if s.listener != nil {
 		s.HeardAt = b.lastHeard(s.listener)
-		b.noteLoss(s, b.lossOf(s))
+		b.noteLoss(s, s.listener)
 	}
 	if b.until(s.HeardAt) < b.until(s.Since) {
 		s.HeardAt = s.Since

@@ -21,6 +21,9 @@ var rewrite = flag.Bool("rewrite", false, "renew the tables of the newest versio
 
 var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables6.txt", 7: "testdata/tables7.txt"}
 
+// tablesWithoutTrails are those of version 6 as this build writes them. They lack the dates of repeats, all of which were optional.
+const tablesWithoutTrails = "testdata/tables6_without_trails.txt"
+
 func atEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
 	for at := version.Oldest; at <= version.Newest; at++ {
 		t.Run(fmt.Sprint("version ", at), func(t *testing.T) { test(t, at) })
@@ -41,7 +44,7 @@ func fillEveryTable(r *rig) {
 	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
 	m := r.client(meter)
 	if r.facts.View.Version >= brokerlink.RepeatsSince {
-		for range trailPage {
+		for range 16 {
 			m.publish(message{Topic: "unheard", QoS: 1}, "fills a page")
 		}
 	}
@@ -78,8 +81,8 @@ func (s *tables) String() string {
 	return text.String()
 }
 
-func readTables(t *testing.T, at version.Number) string {
-	text, err := os.ReadFile(tablesFiles[at])
+func readTables(t *testing.T, file string) string {
+	text, err := os.ReadFile(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -93,7 +96,7 @@ func checkFormat(t *testing.T, at version.Number) {
 	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
-		if len(r.saved[table]) == 0 && (table != trailTable || at >= brokerlink.RepeatsSince) {
+		if len(r.saved[table]) == 0 && table != trailTable {
 			t.Errorf("table %d has %d keys", table, len(r.saved[table]))
 		}
 	}
@@ -102,8 +105,12 @@ func checkFormat(t *testing.T, at version.Number) {
 			t.Fatal(err)
 		}
 	}
-	if got := r.saved.String(); got != readTables(t, at) {
-		t.Fatalf("the tables differ from %s:\n%s", tablesFiles[at], got)
+	file := tablesFiles[at]
+	if at == brokerlink.RepeatsSince {
+		file = tablesWithoutTrails
+	}
+	if got := r.saved.String(); got != readTables(t, file) {
+		t.Fatalf("the tables differ from %s:\n%s", file, got)
 	}
 }
 
@@ -114,7 +121,7 @@ func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) {
 
 func checkMeaning(t *testing.T, at version.Number) {
 	r := newRig(t)
-	for line := range strings.Lines(readTables(t, at)) {
+	for line := range strings.Lines(readTables(t, tablesFiles[at])) {
 		fields := strings.SplitN(strings.TrimSpace(line), " ", 3)
 		if table, err := strconv.Atoi(fields[0]); err == nil {
 			key, _ := hex.DecodeString(fields[1])
@@ -140,4 +147,7 @@ func checkMeaning(t *testing.T, at version.Number) {
 	watcher.expect("state=offline q0")
 	r.client(meter).publish(message{Topic: "news/a", QoS: 2}, "received")
 	watcher.expect()
+	if pages := len(r.saved[trailTable]); pages > 0 {
+		t.Errorf("%d pages of a trail are left", pages)
+	}
 }

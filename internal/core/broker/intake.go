@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"time"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -29,6 +30,8 @@ type openFeed struct {
 	// through is the time of its last value, and short is set while none is long.
 	through int64
 	short   bool
+	// youngest is the least age among its values, which all count as having the greatest.
+	youngest int64
 }
 
 // inputCopy is one message for one input.
@@ -67,13 +70,14 @@ func (in *intake) add(p *port, at, age int64, gaps bool) (opens bool) {
 		f := &in.feeds[p.feed]
 		even := at == f.Time && at == f.through
 		follows := gaps && short && f.short && f.Time != 0 && at >= f.through && at-f.Time < longestFeed
-		opens = age != f.Age || !even && !follows
+		opens = max(age, f.Age)-min(age, f.youngest) > sharedAge || !even && !follows
 	}
 	if opens {
 		p.feed = len(in.feeds)
-		in.feeds = append(in.feeds, openFeed{BrokerFeed: record.BrokerFeed{Inbox: p.stream, Time: at, Age: age}, through: at, short: true})
+		in.feeds = append(in.feeds, openFeed{BrokerFeed: record.BrokerFeed{Inbox: p.stream, Time: at, Age: age}, through: at, youngest: age, short: true})
 	}
 	f := &in.feeds[p.feed]
+	f.Age, f.youngest = max(f.Age, age), min(f.youngest, age)
 	if opens || at != f.through {
 		in.turns++
 	}
@@ -82,6 +86,9 @@ func (in *intake) add(p *port, at, age int64, gaps bool) (opens bool) {
 	in.bytes += len(in.last)
 	return opens
 }
+
+// sharedAge is how much older a value may count for sharing a feed, without which a flood would take one for each message.
+const sharedAge = int64(20 * time.Millisecond)
 
 // longestFeed bounds the times of one feed, since its values expire together. A gap then takes at most gapBytes.
 const longestFeed, gapBytes = 1 << 20, 3

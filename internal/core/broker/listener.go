@@ -210,7 +210,7 @@ func (b *Broker) takeEvent(l *listener) {
 		return
 	}
 	l.taken, l.changed = l.taken+1, true
-	b.handle(l, event.Older(wait, func(uint64) bool { return false }))
+	b.handle(l, event, wait)
 }
 
 // absenceDue is when a step should next store how long a listener has been out of reach, for the next leader to count on from.
@@ -244,7 +244,7 @@ func (b *Broker) forgetAbsentListeners() {
 		b.wakeSessionsOf(l)
 		for _, s := range l.sessions {
 			s.listener, s.HeardAt = nil, l.heardAt
-			b.noteLoss(s, b.lossWith(s, l))
+			b.noteLoss(s, l)
 		}
 		b.hurry()
 		return true

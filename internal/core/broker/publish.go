@@ -14,14 +14,11 @@ import (
 )
 
 func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
-	e, wait := e.Unaged()
+	e, _ = e.Unaged()
 	message, ok := brokerlink.DecodeMessage(e.Body)
-	r := receipt{packet: e.Packet}
+	wait := b.heardAfter
 	if ok && message.QoS > 0 {
-		if message.QoS == 2 || s.Expiry > 0 || s.duplicate == e.Packet { // No other is ever compared.
-			r.digest = digestOf(&message)
-		}
-		wait = max(wait, b.waitOfRepeat(s, r))
+		wait = b.ageOnEntry(s, e.Packet)
 	}
 	switch {
 	case !ok:
@@ -31,7 +28,7 @@ func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 		s.duplicate = 0
 		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publishAfter(wait, s, &message, e.Body))
 	default:
-		b.publishOnce(s, &message, e, r, wait)
+		b.publishOnce(s, &message, e, wait)
 	}
 	return ok
 }
@@ -50,7 +47,7 @@ func (b *Broker) acknowledge(s *session, kind brokerlink.OrderKind, packet uint1
 	}
 }
 
-// receipt stands for a message, such as one at QoS 2 that its client has not released. A client that restarts may use
+// receipt stands for a message at QoS 2 that its client has not released. A client that restarts may use
 // its identifier again, so digest tells a new message from a repeat.
 type receipt struct {
 	packet uint16
@@ -66,7 +63,8 @@ func (s *session) receiptFor(packet uint16) (at int, found bool) {
 }
 
 // publishOnce saves a QoS 2 message's identifier in the step that routes it, so that a repeat is known on any host.
-func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event, r receipt, wait time.Duration) {
+func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event, wait time.Duration) {
+	r := receipt{e.Packet, digestOf(message)}
 	at, used := s.receiptFor(e.Packet)
 	code, marked := byte(brokerlink.Success), s.duplicate == e.Packet
 	switch s.duplicate = 0; {
@@ -90,6 +88,9 @@ func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerli
 		} else {
 			s.unreleased = slices.Insert(s.unreleased, at, r)
 		}
+	}
+	if code == brokerlink.Success {
+		b.expectReply(s, brokerlink.Release, e.Packet)
 	}
 	b.acknowledge(s, brokerlink.PubRec, e.Packet, code)
 }

@@ -5,15 +5,88 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// A client sends again what its last connection left unanswered, and marks it as a repeat. That counts from the last moment
-// at which it is known to have had nothing unanswered. See journal/bugs/broker-outage-keeps-old-command.md.
+// A client sends again whatever it has heard no answer to, on this connection or on any later one, and marks it as a repeat.
+// That it has heard an answer shows only when it replies to a later packet. See journal/one-date-for-repeats.md.
 
-// untimedAge stands for an outage whose length no calendar has shown.
+// untimedAge stands for a wait that nothing bounds.
 const untimedAge = 365 * 24 * time.Hour
 
-// datesRepeats reports whether those moments may be stored.
+// backstopSince is the first version that stores a session's backstop.
+const backstopSince = 7
+
+// backstop bounds the age of whatever a client may yet repeat. The zero value bounds nothing.
+type backstop struct {
+	// at is before the first sending of each such message.
+	at view.Noted
+	// settled is set while the broker knows of none, and the connection lasts. The bound then moves on with the client's packets.
+	settled bool
+}
+
+// cover takes in a message that may be from this moment, which is zero if it may be from any. It reports whether that changes the bound.
+func (b *Broker) cover(stop *backstop, from view.Noted) bool {
+	isSet := stop.at != view.Noted{}
+	if !stop.settled && (!isSet || from != view.Noted{} && b.until(from) >= b.until(stop.at)) {
+		return false
+	}
+	*stop = backstop{at: from}
+	return true
+}
+
+// probe is a packet to which a client can reply only once it has heard all the answers before it.
+type probe struct {
+	// replyKind is zero if there is none. Its reply has that kind and this identifier.
+	replyKind brokerlink.EventKind
+	packet    uint16
+	// then is the backstop that the reply leaves.
+	then backstop
+}
+
+// expectReply follows the order for such a packet.
+func (b *Broker) expectReply(s *session, kind brokerlink.EventKind, packet uint16) {
+	if s.probe.replyKind == 0 {
+		s.probe = probe{kind, packet, backstop{b.now(), true}}
+	}
+}
+
+// noteReply sees each event of a session's connection.
+func (b *Broker) noteReply(s *session, e brokerlink.Event) {
+	switch p := s.probe; {
+	case p.replyKind == 0 || e.Packet != p.packet:
+	case e.Kind == p.replyKind:
+		s.backstop, s.probe = p.then, probe{}
+		b.touch(s)
+	case e.Kind == brokerlink.Lapsed, e.Kind == brokerlink.Skip, e.Kind == brokerlink.Complete: // No reply will come.
+		s.probe = probe{}
+	}
+}
+
+// noteUnanswered follows a message, or the end of a connection that may have lost one.
+func (b *Broker) noteUnanswered(s *session, from view.Noted) {
+	if b.cover(&s.probe.then, from); b.cover(&s.backstop, from) {
+		b.touch(s)
+	}
+}
+
+// ageOnEntry is that of the message above QoS 0 that is in hand.
+func (b *Broker) ageOnEntry(s *session, packet uint16) time.Duration {
+	if s.duplicate != packet {
+		b.noteUnanswered(s, b.at(b.facts.Now-b.heardAfter))
+		return b.heardAfter
+	}
+	from := s.backstop.at
+	b.touch(s) // The mark is used up.
+	b.noteUnanswered(s, from)
+	earliest, sure := b.facts.View.Clock.Earliest(from)
+	if !sure || from == (view.Noted{}) {
+		return untimedAge
+	}
+	return max(time.Duration(b.facts.Time-earliest), b.heardAfter)
+}
+
+// datesRepeats reports whether the moments at which listeners were lost may be stored.
 func (b *Broker) datesRepeats() bool { return b.facts.View.Version >= brokerlink.RepeatsSince }
 
 // at is the Body's time at a reading of the host's steady clock.
@@ -23,133 +96,52 @@ func (b *Broker) at(steady time.Duration) view.Noted {
 	return moment
 }
 
-// earlier passes over a moment that is not set.
-func (b *Broker) earlier(one, other view.Noted) view.Noted {
-	if one == (view.Noted{}) || other != (view.Noted{}) && b.until(other) < b.until(one) {
-		return other
-	}
-	return one
-}
-
-// noteLoss says from when a connection that has ended may have left a message unanswered. One that ended at its very
-// start may have left the repeats of the one before, which keep their date. So may one that ended among its repeats.
-func (b *Broker) noteLoss(s *session, from view.Noted) {
-	worked, carriedNew := b.until(from)-b.until(s.Since), s.LostAt == view.Noted{}
-	switch {
-	case carriedNew && worked > 0 && !s.Repeated:
-		s.RepeatsFrom = view.Noted{}
-	case !carriedNew && worked >= brokerlink.LateAge:
-		if s.LostAt = (view.Noted{}); !s.Repeated { // Its client is taken to have had nothing to repeat.
-			s.RepeatsFrom = view.Noted{}
-			b.dropTrail(s)
-		}
-		b.touchTerms(s)
-	}
-	s.LostAt = b.earlier(s.LostAt, from)
-}
-
-// lossOf is that moment for a connection whose listener the broker still has.
-func (b *Broker) lossOf(s *session) view.Noted {
-	switch {
-	case s.listener.stream == nil:
-		return b.lossWith(s, s.listener)
-	case b.heard == s:
-		return b.at(b.facts.Now - b.heardAfter)
-	}
-	return b.lastSpoke(s)
-}
-
-// lossWith is that moment for a connection that is lost with its listener. The client's own link may have broken
-// sooner, but not by more than the silence after which the listener would have ended the connection.
-func (b *Broker) lossWith(s *session, l *listener) view.Noted {
-	from, pinged := b.lastSpoke(s), l.goneAt
-	if pinged.At -= int64(s.Silence); s.Silence > 0 && b.until(pinged) > b.until(from) {
-		from = pinged
-	}
-	if b.until(l.goneAt) < b.until(from) {
-		return l.goneAt
-	}
-	return from
-}
-
-// lastSpoke is that moment as far as the broker itself has seen, which leaves out the pings that a listener answers.
-func (b *Broker) lastSpoke(s *session) view.Noted {
-	if s.spokeAt != (view.Noted{}) && b.until(s.spokeAt) > b.until(s.Since) {
-		return s.spokeAt
-	}
-	return s.Since
-}
-
-// recallLoss follows the loading of a session. Before RepeatsSince only the last leader's memory had that moment,
-// and the log has only the start of the connection, which bounds it if that was the first.
-func (b *Broker) recallLoss(s *session) {
-	if s.Port != nil || s.LostAt != (view.Noted{}) || b.datesRepeats() && s.connected() {
+// noteLoss follows the end of a session's connection at this listener, which may have lost a message that the broker never saw.
+func (b *Broker) noteLoss(s *session, l *listener) {
+	if s.probe = (probe{}); !s.backstop.settled {
 		return
 	}
-	if s.LostAt = s.Came.At; !s.Newcomer || s.LostAt == (view.Noted{}) {
-		s.LostAt = b.at(b.facts.Now - untimedAge)
+	spoke := s.backstop.at
+	if l.stream == nil { // The client's own link may have broken sooner, but the listener ends a connection after such a silence.
+		pinged := l.goneAt
+		if pinged.At -= int64(s.Silence); s.Silence > 0 && b.until(pinged) > b.until(spoke) {
+			spoke = pinged
+		}
+	} else if b.heard == s {
+		spoke = b.at(b.facts.Now - b.heardAfter)
 	}
-	if s.LostAt.At -= int64(s.Came.Doubt); !s.Newcomer {
-		s.RepeatsFrom, s.Repeated = s.LostAt, true
-	}
+	b.noteUnanswered(s, spoke)
 }
 
-// storeLosses follows the rise to RepeatsSince.
-func (b *Broker) storeLosses() {
-	for _, l := range b.listeners {
-		for _, s := range l.inOrder(func(s *session) bool {
-			return s.LostAt != view.Noted{} || s.RepeatsFrom != view.Noted{} || !s.trail.isEmpty()
-		}) {
-			b.touchTerms(s)
+// appendRepeats leaves empty the places in which version 6 kept a trail of a client's last messages.
+func (p *progress) appendRepeats(data []byte) []byte {
+	if p.backstop == (backstop{}) && p.duplicate == 0 {
+		return data
+	}
+	data = wire.AppendUints(wire.AppendInt(data, p.backstop.at.At), p.backstop.at.Epoch, 0, 0)
+	return wire.AppendUints(wire.AppendBool(data, p.backstop.settled), uint64(p.duplicate))
+}
+
+// readRepeats finds no backstop in what version 6 stored, but may find pages of a trail.
+func (p *progress) readRepeats(r *wire.Reader) {
+	const mostPages = 64
+	var at view.Noted
+	if r.More() {
+		at = view.Noted{At: r.Int(), Epoch: r.Uint()}
+	}
+	if r.More() {
+		p.trailPages = min(r.Uint(), mostPages)
+		for range r.Count() {
+			_, _, _, _ = r.Uint(), r.Uint(), r.Uint(), r.Int()
 		}
 	}
-}
-
-// takeNew follows a message above QoS 0 that is no repeat. Repeats may still follow it on this connection.
-func (b *Broker) takeNew(s *session, r receipt) {
-	if s.LostAt != (view.Noted{}) || s.Repeated {
-		s.RepeatsFrom, s.LostAt, s.Repeated = b.earlier(s.RepeatsFrom, s.LostAt), view.Noted{}, false
-		b.touchTerms(s)
-	}
-	if s.Expiry > 0 {
-		s.spokeAt = b.at(b.facts.Now - b.heardAfter)
-		b.extendTrail(s, carried{r, s.spokeAt})
+	if r.More() {
+		p.backstop, p.duplicate = backstop{at, r.Bool()}, uint16(r.Uint())
 	}
 }
 
-// takeRepeat returns its date, which is not set if neither the trail nor an earlier connection accounts for it.
-func (b *Broker) takeRepeat(s *session, r receipt) (from view.Noted) {
-	last, later, used := b.searchTrail(s, r.packet)
-	switch {
-	case used && last.receipt == r:
-		from = last.from
-	case used && later == 0: // Its client has heard the answer to the last one, and only then sent this.
-		s.RepeatsFrom = view.Noted{}
-		b.touchTerms(s)
+func (b *Broker) dropTrail(s *session) {
+	for ; s.trailPages > 0; s.trailPages-- {
+		b.store.replace(trailTable, pairKey(s.id, s.trailPages-1), nil)
 	}
-	sentHere := from != view.Noted{} && b.until(from) >= b.until(s.Since)
-	if s.LostAt != (view.Noted{}) || !sentHere && s.RepeatsFrom != (view.Noted{}) {
-		from = b.earlier(from, b.earlier(s.RepeatsFrom, s.LostAt))
-		s.RepeatsFrom, s.Repeated = from, true
-		b.touchTerms(s)
-	}
-	b.extendTrail(s, carried{r, b.earlier(from, b.at(b.facts.Now-b.heardAfter))})
-	return from
-}
-
-// waitOfRepeat is the age of the message above QoS 0 that is in hand.
-func (b *Broker) waitOfRepeat(s *session, r receipt) time.Duration {
-	if s.duplicate != r.packet {
-		b.takeNew(s, r)
-		return 0
-	}
-	from := b.takeRepeat(s, r)
-	if from == (view.Noted{}) {
-		return 0
-	}
-	earliest, sure := b.facts.View.Clock.Earliest(from)
-	if !sure {
-		return untimedAge
-	}
-	return max(time.Duration(b.facts.Time-earliest), 0).Truncate(brokerlink.LateAge)
 }

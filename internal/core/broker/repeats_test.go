@@ -10,7 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// See journal/bugs/broker-outage-keeps-old-command.md.
+// See journal/one-date-for-repeats.md.
 
 const expiredRepeat = `client "phone": dropped 1 message from it, the last to "door", because it may have waited longer than its expiry on its way to the broker`
 
@@ -30,8 +30,24 @@ func (c *conn) quit(ago time.Duration) {
 	c.closed = true
 }
 
+// confirm has the client reply to an answer, which shows that it has heard all earlier ones.
+func (c *conn) confirm() {
+	c.send(brokerlink.Publish, 999, message{Topic: "battery", QoS: 2}.Encode())
+	c.host.rig.settle()
+	c.send(brokerlink.Release, 999, nil)
+	c.host.rig.settle()
+}
+
+// phone connects a client that has nothing to repeat.
+func (h *host) phone() *conn {
+	c := h.client(lasting("phone"))
+	c.confirm()
+	return c
+}
+
 // speak has the client's last message answered.
 func (c *conn) speak() {
+	c.confirm()
 	c.publish(message{Topic: "battery", QoS: 1}, "full")
 	c.host.rig.settle()
 }
@@ -57,7 +73,7 @@ func TestARepeatCountsFromBeforeEveryTimeWithoutALeader(t *testing.T) {
 func TestARepeatAfterAnUntimedOutageCountsAsOld(t *testing.T) {
 	r := newRig(t)
 	r.facts.View.Plan.Epoch = 1
-	r.hosts[1].client(lasting("phone"))
+	r.hosts[1].phone()
 	r.hosts[1].away, r.facts.DownFrom = true, view.Noted{At: r.facts.Time, Epoch: r.facts.View.Plan.Epoch}
 	r.facts.View.Clock.Outages = []view.Outage{{Before: 2}}
 	r.startCold()
@@ -67,7 +83,7 @@ func TestARepeatAfterAnUntimedOutageCountsAsOld(t *testing.T) {
 
 func TestARepeatCountsTheWaitOfItsLastConnectionsEnd(t *testing.T) {
 	r := newRig(t)
-	phone := r.hosts[1].client(lasting("phone"))
+	phone := r.hosts[1].phone()
 	r.wait(time.Hour)
 	phone.quit(10 * time.Second)
 	phone.host.link.Poll(r.facts.Now)
@@ -78,7 +94,7 @@ func TestARepeatCountsTheWaitOfItsLastConnectionsEnd(t *testing.T) {
 
 func TestAConnectionThatFailsAtOnceDoesNotRenewARepeat(t *testing.T) {
 	r := newRig(t)
-	phone := r.client(lasting("phone"))
+	phone := r.hosts[0].phone()
 	r.wait(time.Hour)
 	phone.quit(0)
 	r.wait(30 * time.Second)
@@ -105,50 +121,119 @@ func TestARepeatCountsFromBeforeItsHostWasLost(t *testing.T) {
 func TestARepeatIsNoOlderThanItsClientsKeepAliveAllows(t *testing.T) {
 	r, phone := newRig(t), lasting("phone")
 	phone.Silence = 20 * time.Second
-	r.hosts[1].client(phone)
+	r.hosts[1].client(phone).confirm()
 	r.wait(time.Hour)
 	r.goDark(r.hosts[1], 10*time.Second)
 	r.expectRepeat("door=unlock q0 for 70s")
 }
 
-// closeAtVersion5 ends a connection 30 s after its last message.
-func closeAtVersion5(t *testing.T) *rig {
+// closeBeforeVersion7 ends a connection 30 s after its last message.
+func closeBeforeVersion7(t *testing.T, at version.Number) *rig {
 	r := newRig(t)
-	r.facts.View.Version = 5
+	r.facts.View.Version = at
 	phone := r.client(lasting("phone"))
 	r.wait(time.Hour)
 	phone.speak()
 	r.wait(30 * time.Second)
-	phone.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
-	phone.closed = true
+	phone.close()
 	r.settle()
 	return r
 }
 
 func TestARepeatAtVersion5CountsFromItsClientsLastMessage(t *testing.T) {
-	closeAtVersion5(t).expectRepeat("door=unlock q0 for 70s")
+	closeBeforeVersion7(t, 5).expectRepeat("door=unlock q0 for 70s")
 }
 
 func TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld(t *testing.T) {
-	atEachVersion(t, func(t *testing.T, at version.Number) {
-		r := closeAtVersion5(t)
-		r.facts.View.Version = at
-		r.elect()
-		r.expectRepeat()
-		r.expectReports(expiredRepeat)
-	})
+	for from := version.Oldest; from < backstopSince; from++ {
+		for at := from; at <= version.Newest; at++ {
+			r := closeBeforeVersion7(t, from)
+			r.facts.View.Version = at
+			r.elect()
+			r.expectRepeat()
+			r.expectReports(expiredRepeat)
+		}
+	}
 }
 
-func TestARepeatAfterAnElectionAtVersion5IsNoOlderThanItsLastConnection(t *testing.T) {
+// A library may repeat what it sent in a session that has ended, or to another broker.
+func TestARepeatThatNothingBoundsCountsAsOld(t *testing.T) {
+	for name, h := range map[string]hello{"clean": {Client: "phone", Clean: true}, "lasting": lasting("phone")} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			lock := r.client(hello{Client: "lock"}, filter{Text: "door"})
+			r.client(h).quit(0)
+			phone := r.client(h)
+			phone.repeatOnce()
+			phone.send(brokerlink.Duplicate, 2, nil)
+			phone.send(brokerlink.Publish, 2, message{Topic: "door", QoS: 1, Payload: []byte("ring")}.Encode())
+			phone.command(3, "lock")
+			lock.expect("door=ring q0", "door=lock q0 for 100s")
+			r.expectReports(expiredRepeat)
+		})
+	}
+}
+
+func TestARepeatKeepsItsMarkThroughAnElection(t *testing.T) {
 	r := newRig(t)
-	r.facts.View.Version = 5
-	phone := r.client(lasting("phone"))
-	r.wait(30 * time.Second)
-	phone.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
-	phone.closed = true
+	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(lasting("phone"))
+	phone.send(brokerlink.Duplicate, 1, nil)
 	r.settle()
 	r.elect()
-	r.expectRepeat("door=unlock q0 for 70s")
+	phone.command(1, "unlock")
+	r.settle()
+	r.elect()
+	phone.command(1, "lock")
+	lock.expect("door=lock q0 for 100s")
+}
+
+func TestARepeatThatWasHeldBackOverAConnectionKeepsItsAge(t *testing.T) {
+	for _, publishes := range []bool{false, true} {
+		r := newRig(t)
+		r.hosts[0].phone().quit(0)
+		r.wait(27 * time.Second)
+		phone := r.client(lasting("phone"))
+		if publishes {
+			phone.command(2, "ring")
+		}
+		r.wait(3 * time.Second)
+		phone.quit(0)
+		r.settle()
+		r.elect()
+		r.expectRepeat("door=unlock q0 for 70s")
+	}
+}
+
+func TestOnlyAReplyToALaterPacketMovesTheDateOfRepeats(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(r *rig, phone *conn)
+		left string
+	}{
+		"a delivery is acknowledged": {func(_ *rig, phone *conn) { phone.drain() }, "100s"},
+		"it is not":                  {func(*rig, *conn) {}, "70s"},
+		"another is":                 {func(_ *rig, phone *conn) { phone.send(brokerlink.Complete, 2, nil) }, "70s"},
+		"its host skips it":          {func(_ *rig, phone *conn) { phone.send(brokerlink.Skip, 1, nil) }, "70s"},
+		"a repeat comes before that": {func(_ *rig, phone *conn) { phone.repeat(5, "open"); phone.drain() }, "70s"},
+		"a message comes before that": {func(r *rig, phone *conn) {
+			phone.command(5, "open")
+			r.wait(10 * time.Second)
+			phone.drain()
+		}, "90s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			phone := r.hosts[0].phone().subscribe(filter{Text: "state", QoS: 1})
+			phone.command(1, "unlock")
+			r.wait(30 * time.Second)
+			r.client(hello{Client: "lamp"}).publish(message{Topic: "state", QoS: 1}, "on")
+			r.settle()
+			c.then(r, phone)
+			phone.quit(0)
+			r.settle()
+			r.elect()
+			r.expectRepeat("door=unlock q0 for " + c.left)
+		})
+	}
 }
 
 // repeatOnce has a connection send its last message again, which it then may or may not hear answered.
@@ -165,7 +250,7 @@ func (c *conn) command(packet uint16, text string) {
 
 func TestARepeatOfARepeatCountsFromItsFirstSending(t *testing.T) {
 	r := newRig(t)
-	r.client(lasting("phone")).quit(0)
+	r.hosts[0].phone().quit(0)
 	r.settle()
 	r.wait(20 * time.Second)
 	phone := r.client(lasting("phone"))
@@ -188,7 +273,7 @@ func (r *rig) expectCommand(packet uint16, command string, want ...string) {
 // repeatOnAOneWayLink repeats a command of 200 s ago. The phone then does this, and is heard for 2 s more.
 func repeatOnAOneWayLink(t *testing.T, then func(phone *conn)) *rig {
 	r := newRig(t)
-	r.client(lasting("phone")).quit(0)
+	r.hosts[0].phone().quit(0)
 	r.settle()
 	r.wait(200 * time.Second)
 	phone := r.client(lasting("phone"))
@@ -215,9 +300,7 @@ func TestARepeatThatWasLostBehindAnotherKeepsItsAge(t *testing.T) {
 }
 
 func TestACommandThatCanOnlyHaveFollowedOldRepeatsIsFresh(t *testing.T) {
-	const fresh = "door=open q0 for 100s"
-	repeatOnAOneWayLink(t, func(*conn) {}).expectCommand(1, "open", fresh)
-	repeatOnAOneWayLink(t, func(phone *conn) { phone.command(2, "ring") }).expectCommand(3, "open", fresh)
+	repeatOnAOneWayLink(t, (*conn).confirm).expectCommand(2, "open", "door=open q0 for 100s")
 }
 
 // sendOnAOneWayLink has the phone send a command, and 30 s later so many more.
@@ -225,9 +308,8 @@ func sendOnAOneWayLink(t *testing.T, at version.Number, more int) *rig {
 	r := newRig(t)
 	r.facts.View.Version = at
 	phone := r.client(lasting("phone"))
-	for packet := range uint16(2000) { // These were answered, and fill the trail.
-		phone.command(5000+packet, "ring")
-	}
+	phone.command(5000, "ring")
+	phone.confirm()
 	r.settle()
 	r.wait(time.Hour)
 	phone.command(1, "unlock")
@@ -242,7 +324,7 @@ func sendOnAOneWayLink(t *testing.T, at version.Number, more int) *rig {
 }
 
 func TestACommandWhoseFirstAnswerIsLostOnAOneWayLinkKeepsItsAge(t *testing.T) {
-	for _, more := range []int{0, 1, trailPage, brokerlink.MaxUnreleased - 1} {
+	for _, more := range []int{0, 1, brokerlink.MaxUnreleased - 1, 2 * brokerlink.MaxUnreleased} {
 		sendOnAOneWayLink(t, 5, more).expectRepeat("door=unlock q0 for 70s")
 		r := sendOnAOneWayLink(t, version.Newest, more)
 		r.elect()
@@ -252,22 +334,10 @@ func TestACommandWhoseFirstAnswerIsLostOnAOneWayLinkKeepsItsAge(t *testing.T) {
 
 func TestACommandIsNotTakenForAnEqualOneThatWasAnswered(t *testing.T) {
 	r := sendOnAOneWayLink(t, version.Newest, 0)
-	phone := r.client(lasting("phone"))
+	phone := r.hosts[0].phone()
 	r.wait(time.Hour)
 	phone.quit(0)
 	r.expectRepeat("door=unlock q0 for 100s")
-}
-
-func TestATrailIsBoundedAndEndsWithItsSession(t *testing.T) {
-	r := sendOnAOneWayLink(t, version.Newest, 0)
-	if pages := len(r.saved[trailTable]); pages != trailPages {
-		t.Fatalf("the trail has %d pages", pages)
-	}
-	r.client(hello{Client: "phone", Clean: true})
-	r.wait(time.Second)
-	if pages := len(r.saved[trailTable]); pages > 0 {
-		t.Fatalf("%d pages are left", pages)
-	}
 }
 
 func TestARepeatAtVersion5MayBeFromBeforeItsLastConnection(t *testing.T) {
@@ -284,7 +354,7 @@ func TestARepeatAtVersion5MayBeFromBeforeItsLastConnection(t *testing.T) {
 // publishBeforeRepeats has the phone send something new while it waits for its CONNACK, 30 s after a command.
 func publishBeforeRepeats(t *testing.T, commandArrived bool) (*rig, *conn) {
 	r := newRig(t)
-	phone := r.client(lasting("phone"))
+	phone := r.hosts[0].phone()
 	if commandArrived {
 		phone.command(1, "unlock")
 		r.settle()
@@ -308,7 +378,7 @@ func TestARepeatKeepsItsAgeBehindANewMessage(t *testing.T) {
 		lock := r.client(hello{Client: "lock"}, filter{Text: "door"})
 		phone.repeatOnce()
 		phone.repeat(2, "ring") // Before MQTT 5, a client may also repeat on the same connection.
-		lock.expect("door=unlock q0 for 70s", "door=ring q0 for 100s")
+		lock.expect("door=unlock q0 for 70s", "door=ring q0 for 70s")
 	}
 }
 
@@ -319,14 +389,6 @@ func TestARepeatKeepsItsAgeThroughAConnectionThatWasGivenUpAfterANewMessage(t *t
 		r.settle()
 		r.expectRepeat("door=unlock q0 for 70s")
 	}
-}
-
-func TestAShortConnectionWithANewMessageDatesTheNextRepeat(t *testing.T) {
-	r, phone := publishBeforeRepeats(t, false)
-	r.wait(100 * time.Millisecond)
-	phone.quit(0)
-	r.settle()
-	r.expectRepeat("door=unlock q0 for 100s")
 }
 
 func TestRepeatsThatBreakOffBehindANewMessageKeepTheirAge(t *testing.T) {

@@ -46,12 +46,8 @@ type terms struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// HeardAt is when that connection's host was last heard. An input's is its fedAt, for as long as its lineup has a queue.
 	HeardAt view.Noted `json:"heard_at,omitzero"`
-	// LostAt is from when that connection may have left a message unanswered, for as long as the client may yet repeat one.
+	// LostAt is only written, and only at version 6. It tells a leader of that release that a repeat may be of any age.
 	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
-	// RepeatsFrom is the date of the repeats that may yet come on the latest connection, or that it has left unfinished.
-	RepeatsFrom view.Noted `json:"repeats_from,omitzero" since:"6"`
-	// Repeated is set if the last message above QoS 0 on that connection was one.
-	Repeated bool `json:"repeated,omitempty" since:"6"`
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`
 	// Grace is the least delay of its will, in seconds.
@@ -89,9 +85,11 @@ type progress struct {
 	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
 	dropped, unreported uint64
 	cause               string
-	// spokeAt is when the client last sent a new message above QoS 0.
-	spokeAt view.Noted
-	trail   trail
+	backstop            backstop
+	// duplicate is the identifier of the message that comes next, if the client has marked that as a repeat.
+	duplicate uint16
+	// trailPages is how many version 6 has left. They go when the session next changes.
+	trailPages uint64
 }
 
 type session struct {
@@ -112,8 +110,7 @@ type session struct {
 	unwritten int
 	// unsure counts the fleeting deliveries in the batches that its listener has not settled.
 	unsure int
-	// duplicate is the identifier of the message that comes next, if the client has marked that as a repeat.
-	duplicate uint16
+	probe  probe
 	// oldReceipts are those of the Body that this one was recovered from.
 	oldReceipts []receipt
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
@@ -201,7 +198,7 @@ func (b *Broker) loadSessions() {
 		if s.LeftGroup {
 			b.leavers = append(b.leavers, s)
 		}
-		b.recallLoss(s)
+		s.backstop.settled = s.backstop.settled && s.listener != nil
 		b.inherit(s)
 		b.noteWill(s)
 		b.greetNewcomer(s)
@@ -226,6 +223,7 @@ func (b *Broker) wake(s *session) {
 // touch has the step store a session's progress.
 func (b *Broker) touch(s *session) {
 	if !s.isChanged {
+		b.dropTrail(s)
 		s.isChanged, b.changed = true, append(b.changed, s)
 		b.stepDue = min(b.stepDue, b.facts.Now+lingerTime)
 	}
@@ -241,14 +239,14 @@ func (b *Broker) touchTerms(s *session) {
 func (b *Broker) storeSession(s *session) {
 	var terms, progress []byte
 	if !s.deleted {
-		progress = s.encode(make([]byte, 0, 256), b.datesRepeats())
+		progress = s.encode(make([]byte, 0, 256), b.facts.View.Version >= backstopSince)
 	}
 	b.store.note(progressTable, numberKey(s.id), progress)
 	if s.termsChanged {
 		if !s.deleted {
 			stored := s.terms
-			if !b.datesRepeats() {
-				stored.LostAt, stored.RepeatsFrom, stored.Repeated = view.Noted{}, view.Noted{}, false
+			if stored.LostAt = (view.Noted{}); b.facts.View.Version == brokerlink.RepeatsSince && s.Port == nil {
+				stored.LostAt = b.at(b.facts.Now - untimedAge)
 			}
 			terms = wire.MustJSON(&stored)
 		}
@@ -268,8 +266,8 @@ func (p *progress) encode(data []byte, dated bool) []byte {
 	for _, g := range p.stragglers {
 		data = wire.AppendUints(data, uint64(g.packet), g.place)
 	}
-	if dated && (p.spokeAt != view.Noted{} || !p.trail.isEmpty()) {
-		data = appendCarried(wire.AppendUints(wire.AppendInt(data, p.spokeAt.At), p.spokeAt.Epoch, p.trail.pages), p.trail.tail)
+	if dated {
+		data = p.appendRepeats(data)
 	}
 	return data
 }
@@ -286,12 +284,7 @@ func (p *progress) decode(data []byte) error {
 	for range r.Count() {
 		p.stragglers = append(p.stragglers, straggler{uint16(r.Uint()), r.Uint()})
 	}
-	if r.More() {
-		p.spokeAt = view.Noted{At: r.Int(), Epoch: r.Uint()}
-	}
-	if r.More() {
-		p.trail = trail{pages: r.Uint(), tail: readCarried(&r)}
-	}
+	p.readRepeats(&r)
 	if len(p.stages) != p.flight.count {
 		r.Fail()
 	}

@@ -62,7 +62,7 @@ func (b *Broker) awaitYield(s *session) {
 
 // hearFormer takes an event of a former session. Messages above QoS 0 are not acknowledged, so the client still has them.
 func (b *Broker) hearFormer(f *session, e brokerlink.Event) {
-	plain, wait := e.Unaged()
+	plain, _ := e.Unaged()
 	message, ok := brokerlink.DecodeMessage(plain.Body)
 	switch {
 	case e.Kind == brokerlink.Close:
@@ -76,7 +76,7 @@ func (b *Broker) hearFormer(f *session, e brokerlink.Event) {
 	case f.Former.Passed:
 		b.drop(f, "from it, because a host that was out of reach held them until the client had sent later ones elsewhere")
 	default:
-		b.publishAfter(wait, f, &message, plain.Body)
+		b.publishAfter(b.heardAfter, f, &message, plain.Body)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // A message that has waited at its host says so. See journal/bugs/broker-outage-keeps-old-command.md.
 const (
-	// LateAge is the least wait that counts.
+	// LateAge is the least wait that is a stall, and not just a queue.
 	LateAge = time.Second
 	// StaleAge is how long a host may hold the message of a client that has gone.
 	StaleAge = 65 * time.Second
@@ -17,19 +17,17 @@ const (
 // RepeatsSince is the first version that stores and sends what dates a message which is sent again.
 const RepeatsSince = 6
 
-// ageStep lets messages of about the same age be stored together.
-const ageStep = LateAge / 4
-
 // Older returns what an event becomes after a further wait, which changes only a message or a Quit. gone is asked whether its client has.
 func (e Event) Older(wait time.Duration, gone func(conn uint64) bool) Event {
-	if wait < LateAge || !e.IsMessage() && e.Kind != Quit {
+	if wait < time.Millisecond || !e.IsMessage() && e.Kind != Quit {
 		return e
 	}
 	plain, before := e.Unaged()
-	switch wait = before + wait.Truncate(ageStep); {
+	stalled := wait >= LateAge // A publisher that was only slowed loses nothing by hanging up.
+	switch wait += before; {
 	case e.Kind == Quit:
 		return plain.Dated(Quit, wait)
-	case e.Kind == Belated || wait > StaleAge && gone(e.Conn):
+	case e.Kind == Belated || stalled && wait > StaleAge && gone(e.Conn):
 		return plain.Dated(Belated, wait)
 	}
 	return plain.Dated(Late, wait)
@@ -64,28 +62,28 @@ type ages struct {
 	stamps []stamp
 }
 
-// stamp says between which times the bytes since the one before it came.
+// stamp says when the bytes since the one before it came, to the millisecond.
 type stamp struct {
-	through     uint64
-	first, last time.Duration
+	through uint64
+	at      time.Duration
 }
-
-const stampSpan = 250 * time.Millisecond
 
 func (a *ages) poll(now time.Duration, unsaved int) {
 	saved := 0
 	for saved < len(a.stamps) && a.stamps[saved].through <= a.bytes-uint64(unsaved) {
 		saved++
 	}
-	if saved > 0 {
-		a.stamps = append(a.stamps[:0], a.stamps[saved:]...)
+	if saved < len(a.stamps) {
+		a.stamps = a.stamps[saved:]
+	} else {
+		a.stamps = a.stamps[:0]
 	}
 	switch n := len(a.stamps); {
 	case unsaved == 0, n > 0 && a.stamps[n-1].through == a.bytes:
-	case n > 0 && now-a.stamps[n-1].first < stampSpan:
-		a.stamps[n-1].through, a.stamps[n-1].last = a.bytes, now
+	case n > 0 && now-a.stamps[n-1].at < time.Millisecond:
+		a.stamps[n-1].through = a.bytes
 	default:
-		a.stamps = append(a.stamps, stamp{a.bytes, now, now})
+		a.stamps = append(a.stamps, stamp{a.bytes, now})
 	}
 }
 
@@ -98,10 +96,10 @@ func (l *Link) aged(events []byte, now time.Duration) []byte {
 		for len(stamps) > 0 && stamps[0].through <= at+uint64(len(events)-len(r.Rest())) {
 			stamps = stamps[1:]
 		}
-		if len(stamps) == 0 || now-stamps[0].last < LateAge {
+		if len(stamps) == 0 || now-stamps[0].at < time.Millisecond {
 			break
 		}
-		out = ReadEvent(&r).Older(now-stamps[0].last, l.listener.HasGone).Append(out)
+		out = ReadEvent(&r).Older(now-stamps[0].at, l.listener.HasGone).Append(out)
 	}
 	if out == nil {
 		return events

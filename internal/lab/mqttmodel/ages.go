@@ -14,7 +14,8 @@ type Clock func() (now time.Duration, era uint64)
 
 const (
 	// phoneLifetime is the expiry of a phone's messages, in seconds, and phoneTopics how many of them stay retained.
-	phoneLifetime, phoneTopics = 1_000_000, 8
+	// It outlasts the year that the broker gives a repeat which it cannot date.
+	phoneLifetime, phoneTopics = 100_000_000, 8
 	// ageSlack allows for the waits of under a second that each stage leaves out, and for the time to notice a lost host.
 	ageSlack = 5 * time.Second
 )
@@ -69,10 +70,13 @@ func (p *phone) Take(o brokerlink.Order) {
 			p.Send(brokerlink.Duplicate, 1, nil)
 			p.Send(brokerlink.Publish, 1, p.unanswered)
 		}
-		p.Send(brokerlink.Subscribe, subscribePacket, wire.MustJSON([]brokerlink.Filter{{Text: "$" + p.name() + "/+", NoLocal: true}}))
+		p.Send(brokerlink.Subscribe, subscribePacket, wire.MustJSON([]brokerlink.Filter{{Text: "$" + p.name() + "/+", QoS: p.qos, NoLocal: true}}))
 	case brokerlink.PubAck:
 		p.unanswered = nil
 	case brokerlink.Deliver:
+		if o.QoS > 0 { // This lets the broker date its later repeats.
+			p.Send(brokerlink.Complete, o.Packet, nil)
+		}
 		_, n := p.read(o)
 		p.judgeAge(n, time.Duration(phoneLifetime-o.Lifetime)*time.Second)
 	}

@@ -3,8 +3,6 @@ package broker
 import (
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/expiry-up-to-a-second-late.md.
@@ -15,6 +13,7 @@ func expectExpiredAfter(t *testing.T, onItsWay func(r *rig, phone *conn), queued
 	r.client(lasting("lock"), filter{Text: "door", QoS: 1}).leave()
 	phone := r.hosts[1].client(lasting("phone"))
 	r.wait(time.Hour)
+	phone.confirm()
 	onItsWay(r, phone)
 	r.wait(queued)
 	if got := r.client(lasting("lock")).drain(); len(got) > 0 {
@@ -23,9 +22,6 @@ func expectExpiredAfter(t *testing.T, onItsWay func(r *rig, phone *conn), queued
 }
 
 func TestARepeatsWaitCountsInFull(t *testing.T) {
-	if known.Bug(t, "outlived its expiry") {
-		return
-	}
 	expectExpiredAfter(t, func(r *rig, phone *conn) {
 		phone.quit(0)
 		r.wait(50*time.Second + 900*time.Millisecond)
@@ -34,9 +30,6 @@ func TestARepeatsWaitCountsInFull(t *testing.T) {
 }
 
 func TestAWaitOfUnderASecondAtAHostCounts(t *testing.T) {
-	if known.Bug(t, "outlived its expiry") {
-		return
-	}
 	expectExpiredAfter(t, func(r *rig, phone *conn) {
 		phone.command(1, "unlock")
 		phone.host.link.Poll(r.facts.Now)
