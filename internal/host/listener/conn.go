@@ -51,10 +51,11 @@ type conn struct {
 	// earliest and latest are that moment's bounds on the leader's clock, or 0.
 	earliest, latest time.Duration
 	// remains is set once the client has gone without an answer, and shelved is their cost if they have had to wait.
-	remains *remains
-	shelved int64
-	hush    hush
-	lapse   lapse
+	remains  *remains
+	shelved  int64
+	hush     hush
+	lapse    lapse
+	arrivals arrivals
 	// room is for the packet in hand.
 	room *claim
 	// reachable ends shortly before the socket is closed for the loss of its address.
@@ -112,7 +113,7 @@ func (c timely) Read(p []byte) (n int, err error) {
 		c.place.dawdles()
 	}
 	p = c.beforeRead(p)
-	defer func() { c.afterRead(n) }()
+	defer func() { c.afterRead(n, len(p)) }()
 	for due, looked := time.Now().Add(c.silence), false; ; {
 		if until := c.yielding.Load(); until != nil {
 			return c.readLastWords(p, *until)

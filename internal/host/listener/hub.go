@@ -163,7 +163,8 @@ func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []b
 	return true
 }
 
-// senderFor returns a send that waits apart from the loop, when it must. A rest is no lapse, or a long flood would grow stale.
+// senderFor returns a send that waits apart from the loop, when it must. A rest ages what has reached this machine,
+// but is no lapse, or a long flood would grow stale.
 func (ch *channel) senderFor(task *loop.Task, c *conn) sender {
 	return func(kind brokerlink.EventKind, packet uint16, content []byte) error {
 		if ch.trySend(kind, packet, content) {
@@ -171,11 +172,13 @@ func (ch *channel) senderFor(task *loop.Task, c *conn) sender {
 		}
 		var err error
 		task.Aside(func() {
-			if (brokerlink.Event{Kind: kind}).IsMessage() {
-				ch.awaitResume()
+			e := brokerlink.Event{Kind: kind, Body: content}
+			if began := nonblock.Uptime(); e.IsMessage() && ch.rest.Load() != nil {
+				c.watching(ch.awaitResume, c.lookAtSocket)
 				c.lapse.afterWaiting(nonblock.Uptime())
+				e = e.Older(c.lapse.countedAt-began, stillThere)
 			}
-			c.watching(func() { err = ch.send(kind, packet, content) })
+			c.watching(func() { err = ch.send(e.Kind, packet, e.Body) }, c.markStop)
 		})
 		return err
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
-// A message waits in the kernel while its host is away, or has no room for it. No kernel says since when, so it counts as
-// having come when the host last saw that it had not. See journal/bugs/broker-outage-keeps-old-command.md.
+// A message waits while its host is away, or has no room for it, and then perhaps even in its client's kernel. So those
+// stops count for all that the client may have sent during them. See journal/bugs/broker-outage-keeps-old-command.md.
 
 // lapse adds up the times for which a connection was not read. Only its reader uses it.
 type lapse struct {
@@ -31,8 +31,8 @@ type mark struct {
 	sum   time.Duration
 }
 
-// markGap is the time between two looks at a socket that is not read. It is too short to count as a wait.
-const markGap = brokerlink.LateAge / 2
+// markGap is the time between two looks at a socket that is not read.
+const markGap = brokerlink.LateAge / 4
 
 // openBytes of unread input close no kernel's window. Behind more, the client's own kernel may hold what it sent long ago.
 const openBytes = 16 << 10
@@ -52,6 +52,7 @@ func (l *lapse) count(now, most time.Duration) {
 func (c *conn) beginLapse(unwatched func(time.Duration) time.Duration) {
 	now := nonblock.Uptime()
 	c.lapse = lapse{unwatched: unwatched, countedAt: now - nonblock.Unanswered(c.socket, unwatched(now)), between: true}
+	c.arrivals.from = c.lapse.countedAt
 }
 
 // markArrived records how much the client has sent by now, in a stop that counts.
@@ -68,16 +69,23 @@ func (c *conn) markArrived() {
 	l.marks = append(l.marks, next)
 }
 
+// markStop is for a wait that is not the client's own doing.
+func (c *conn) markStop() {
+	if c.lookAtSocket(); nonblock.Uptime()-c.lapse.countedAt >= brokerlink.LateAge {
+		c.markArrived()
+	}
+}
+
 // watching runs something that keeps the reader from its socket, and meanwhile marks what arrives.
-func (c *conn) watching(wait func()) {
+func (c *conn) watching(wait, mark func()) {
 	var mu sync.Mutex
 	var look *time.Timer
 	mu.Lock()
-	look = time.AfterFunc(brokerlink.LateAge, func() {
+	look = time.AfterFunc(markGap, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		if look != nil {
-			c.markArrived()
+			mark()
 			look.Reset(markGap)
 		}
 	})
@@ -87,6 +95,7 @@ func (c *conn) watching(wait func()) {
 	defer mu.Unlock()
 	look.Stop()
 	look = nil
+	c.lookAtSocket()
 }
 
 // beforeRead returns as much of a buffer as bytes of one age may fill. It ends a lapse once nothing is left of it.
@@ -94,6 +103,7 @@ func (c *conn) watching(wait func()) {
 func (c *conn) beforeRead(p []byte) []byte {
 	l := &c.lapse
 	l.afterWork(nonblock.Uptime())
+	p = c.ofOneDate(p)
 	if l.span > 0 && l.between && nonblock.CorkOf(c.socket).Arrived() == 0 {
 		l.span, l.marks = 0, nil
 	}
@@ -107,13 +117,15 @@ func (c *conn) beforeRead(p []byte) []byte {
 	return p
 }
 
-func (c *conn) afterRead(bytes int) {
+func (c *conn) afterRead(bytes, room int) {
 	c.lapse.read += int64(bytes)
 	c.lapse.afterWaiting(nonblock.Uptime())
+	c.dateRead(bytes < room)
 }
 
 // beforeAnswer ends the wait for a CONNACK, so that it does not count for what the client sends in return.
 func (c *conn) beforeAnswer() {
+	c.lookAtSocket()
 	if c.lapse.afterWork(nonblock.Uptime()); c.lapse.span > 0 {
 		c.markArrived()
 	}
@@ -133,7 +145,13 @@ func (c *conn) awaitPacket() error {
 // aged gives a message that has just been read the longest wait that it can have had.
 func (c *conn) aged(e brokerlink.Event) brokerlink.Event {
 	c.lapse.afterWork(nonblock.Uptime())
-	return e.Older(c.lapse.span, func(uint64) bool { return c.hasHungUp() })
+	e = e.Older(c.lapse.span, func(uint64) bool { return c.hasHungUp() })
+	return e.Older(c.lapse.countedAt-c.arrivals.from-c.lapse.span, stillThere)
+}
+
+// stillThere is for a wait that only slows a publisher, whose messages then count though it has hung up.
+func stillThere(uint64) bool {
+	return false
 }
 
 func (c *conn) hasHungUp() bool {

@@ -3,6 +3,7 @@ package listener
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -14,7 +15,7 @@ import (
 func TestARepeatAtQoS1IsMarkedAtEachVersion(t *testing.T) {
 	const mark, publish = brokerlink.Duplicate, brokerlink.Publish
 	for dates, want := range map[bool][]any{true: {mark, 7, publish, 7}, false: {mark, 7, publish, 7, mark, 0}} {
-		c := &conn{datesRepeats: dates, lapse: lapse{countedAt: nonblock.Uptime()}}
+		c := &conn{datesRepeats: dates, lapse: lapse{countedAt: nonblock.Uptime()}, arrivals: arrivals{from: nonblock.Uptime() + time.Hour}}
 		var got []any
 		pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1, Dup: true}, PacketID: 7, TopicName: "door"}
 		err := c.takePublish(&pk, func(kind brokerlink.EventKind, packet uint16, _ []byte) error {

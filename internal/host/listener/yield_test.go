@@ -10,6 +10,7 @@ func TestAConnectionThatIsTakenOverIsNotAtFault(t *testing.T) {
 	near, far := net.Pipe()
 	defer far.Close()
 	c := newConn(near, alwaysAwake)
+	c.arrivals.emptyAt = 1 // A pipe has no kernel to ask.
 	c.yield()
 	_, err := timely{near, c}.Read(make([]byte, 1))
 	if fault := faultIn(err); err == nil || fault != "" {
