@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // runningBoards have run for an hour.
@@ -30,14 +30,15 @@ func TestAnInviteEndsAtAnOutageThatNoCalendarMeasured(t *testing.T) {
 
 // An action's expiry goes by this age. See journal/bugs/small-step-early-timer.md.
 func TestARestartOfAllAgesAValueByItsWholeLength(t *testing.T) {
-	if known.Bug(t, "has aged by 9.4s") {
-		return
-	}
 	const off = 10 * time.Second
 	b := runningBoards(false, true)
-	at, epoch := b.log.Time, b.log.View.Plan.Epoch
+	before := view.Noted{At: b.log.Time, Epoch: b.log.View.Plan.Epoch}
 	b.boot(off, true)
-	if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age < off {
-		t.Errorf("in %v, a value has aged by %v", off, age)
+	clock := &b.log.View.Clock
+	for name, birth := range map[string]view.Noted{"a value": before, "the value of a wait": record.Lateness{}.Spanning(clock, before).Birth(before).Noted} {
+		born, _ := clock.Earliest(birth)
+		if age := time.Duration(b.log.Time - born).Round(time.Millisecond); age < off {
+			t.Errorf("in %v, %s has aged by %v", off, name, age)
+		}
 	}
 }

@@ -166,21 +166,17 @@ func TestAValveThatAWaitOpenedOnTheWrongDateStaysOpenForItsWholeWait(t *testing.
 	o.ages(3)
 }
 
-func TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService(t *testing.T) {
+// Until they have a date, the boards cannot tell a flicker from three hours.
+func TestAWaitThroughAnUntimedOutageEndsButLeavesItsAgeInDoubt(t *testing.T) {
 	t.Parallel()
-	o := newOwner(t, `input "in" { type = int }; delay "it" {; from = in; for = "1h";}; exec "act" {; command = ["true"]; from = it;}`)
-	o.retime(view.Retiming{Fresh: true, Gap: 1})
-	o.without()
-	o.tellLater("in", "1")
-	o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Unsynced: true})
-	o.without()
+	o := boards(t, `delay "it" {; from = in; for = "1h";}`, 0, "1")
 	o.live(o.now + int64(time.Hour))
-	chunk := o.saved.Read(o.saved.Graph.Outbox("act"), 1, 1<<20, nil)[0]
-	for _, origin := range chunk.Runs() {
-		if born, sure := o.saved.View.Clock.Earliest(origin.Birth.Noted); !sure || o.now-born > int64(time.Minute) {
-			t.Error("the action has expired")
-		}
-	}
+	o.ages(-1)
+	o.tellLater("in", "2")
+	o.live(o.now + int64(time.Hour))
+	o.ages(-1, 0)
+	o.setDate(time.Second)
+	o.ages(1, 0)
 }
 
 func TestWaitsThatOneVariableEndsKeepTheirOrderAfterAnOutage(t *testing.T) {
@@ -253,7 +249,7 @@ func TestAnAnswerAgesAsItsQuestionDoesBehindAWaitThatEndedOnTheWrongDate(t *test
 	o := boards(t, `delay "first" {; from = in; for = "8s";}; exec "it" {; from = first; command = ["echo", "1"]; payload = int; emit = value;}`, 0, "1")
 	o.live(o.now + int64(10*time.Second))
 	answerIt(t, o)
-	o.ages(0)
+	o.ages(-1)
 	o.setDate(3 * time.Hour)
 	o.ages(3)
 }
@@ -304,7 +300,7 @@ func TestTheNextValueOfADelayLeavesOnTimeOnceTheDateIsSet(t *testing.T) {
 	t.Parallel()
 	o := boards(t, `delay "it" {; from = in; for = "4h";}`, 4*time.Hour-time.Minute, "1", "2")
 	o.live(o.now + int64(2*time.Minute))
-	o.ages(0)
+	o.ages(-1)
 	o.setDate(3 * time.Hour)
 	o.live(o.now + int64(time.Hour))
 	o.ages(4, 0)
@@ -330,13 +326,13 @@ func TestAWaitThatItsVariableMovesOnTheWrongDateCountsTheOutage(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOutageAfterTheEndOfAWaitPutsItsAgeInDoubt(t *testing.T) {
+func TestAnyUntimedOutageDuringAWaitPutsItsAgeInDoubt(t *testing.T) {
 	t.Parallel()
 	o := boards(t, `delay "first" {; from = in; for = "1m";}; debounce "it" {; from = first; for = "1m";}`, 0, "1")
 	o.live(o.now + int64(90*time.Second))
 	o.restartUnsynced()
 	o.live(o.now + int64(time.Minute))
-	o.ages(0)
+	o.ages(-1)
 	o.restartUnsynced()
 	o.ages(-1)
 }

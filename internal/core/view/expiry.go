@@ -8,9 +8,7 @@ func (o Outage) Allowance() int64 { return max(o.moves(), 0) }
 
 // Earliest is Corrected without the allowance of the next outage. It is not sure if the calendars have yet to show how long an outage since was.
 func (c *Clock) Earliest(n Noted) (at int64, sure bool) {
-	if at = c.Corrected(n.At, n.Epoch); c.CameInThisRun(n) {
-		return at, true
-	}
+	at = c.Corrected(n.At, n.Epoch)
 	for _, outage := range c.Outages {
 		if n.Epoch < outage.Before {
 			return at - outage.Allowance(), !c.untimedSince(n.Epoch)
@@ -31,7 +29,6 @@ func (c *Clock) Likeliest(n Noted) int64 {
 }
 
 // CameInThisRun reports whether a time from before an outage is the end of a wait, which came only after the last one.
-// What the calendars show of the outage then counts toward its age, but doubt does not, or a flicker would keep a valve open.
 func (c *Clock) CameInThisRun(n Noted) bool { return n.Run != 0 && n.Run == c.Since }
 
 // HasOutageSince reports whether the Body has been down since an epoch in which it ran.

@@ -65,8 +65,8 @@ func TestAnActionFromBeforeAnOutageNamesItsFirstEpoch(t *testing.T) {
 func TestOnlyAnActionWithAnExpiryIsDroppedBehindAWaitThatEndedOnTheWrongDate(t *testing.T) {
 	for _, c := range []struct {
 		expiry, outage time.Duration
-		expires        bool
-	}{{0, 3 * time.Hour, false}, {time.Hour, 3 * time.Hour, true}, {time.Hour, 0, false}} {
+		cause          string
+	}{{0, 3 * time.Hour, ""}, {0, 0, ""}, {time.Hour, 3 * time.Hour, "expired: it waited 3h"}, {time.Hour, 0, "expired: it waited through an outage"}} {
 		w, l := newLamp(t, false)
 		l.expiry = c.expiry
 		w.view.Clock = w.view.Clock.After(&view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1, Unsynced: true}})
@@ -78,8 +78,8 @@ func TestOnlyAnActionWithAnExpiryIsDroppedBehindAWaitThatEndedOnTheWrongDate(t *
 		shut := record.SavedOrigin{Origin: record.Origin{Birth: record.Birth{Noted: view.Noted{At: int64(w.now), Epoch: 1, Run: 2}}}, HasBirth: true}
 		w.deliver(record.Chunk{First: 1, Count: 1, Values: wire.AppendBytes(nil, value.IntType.Append(nil, value.Int(1))), Origins: shut.AppendRun(nil, 1)})
 		w.run(time.Second)
-		if c.expires {
-			if len(l.acted) > 0 || !strings.HasPrefix(w.acks[0].Failures[0].Cause, "expired: it waited 3h") {
+		if c.cause != "" {
+			if len(l.acted) > 0 || !strings.HasPrefix(w.acks[0].Failures[0].Cause, c.cause) {
 				t.Errorf("%+v: it acted on %v, and reports %+v", c, l.acted, w.acks)
 			}
 		} else if len(l.acted) != 1 || l.beforeOutage.Epoch != -1 {
