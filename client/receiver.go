@@ -344,12 +344,18 @@ func (r *Receiver) announce() {
 			return
 		}
 		if room -= chunk.size; r.handleAll == nil {
-			r.unpack(chunk, r.handle)
+			r.unpack(chunk, r.handleOne)
 			continue
 		}
 		r.handleAll(Deliveries{chunk.First, chunk.Last(), chunk.Epoch, chunk.host, chunk.First - r.expected.Load(), chunk.Values, r.typ})
 		r.expected.Store(chunk.Last() + 1)
 	}
+}
+
+// handleOne acknowledges each value by itself, since a backlog's chunk can take minutes to handle.
+func (r *Receiver) handleOne(d Delivery) {
+	r.handle(d)
+	r.Ack(d.Seq)
 }
 
 // beginTurn counts the chunks that have arrived. Only one that arrives after it earns another turn.

@@ -182,3 +182,18 @@ func TestOneReceiversBacklogDoesNotHoldUpAnothersFirstValue(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bugs/handle-acknowledges-late.md.
+func TestHandleAcknowledgesEachValueOfALongChunk(t *testing.T) {
+	play(t, func(s *stage) {
+		h, done := s.host("a", true), make(chan struct{})
+		defer close(done)
+		h.receiver(ReceiverOptions{Handle: func(d Delivery) {
+			if d.Seq == 4 {
+				<-done
+			}
+		}})
+		h.chunk(h.expectFollow(1), 1, 10)
+		h.expectAcks(protocol.Reply{}, 3)
+	})
+}
