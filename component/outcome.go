@@ -23,7 +23,7 @@ var (
 func NotDone(err error) error { return outcomeError{err, ErrNotDone} }
 
 // Unheeded is NotDone for an action that reached nobody, if that may be as intended. The Effect must give it only for a
-// limited time. The wait is no trouble, and a value that would expire in it counts as done, with a possible loss.
+// limited time. The wait is no trouble, but a value that expires in it goes to the error stream like any other.
 func Unheeded(err error) error { return outcomeError{NotDone(err), ErrUnheeded} }
 
 // Failed marks an error from Effect.Act that trying again would not cure. The value goes to the

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -31,19 +30,23 @@ func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
 func TestAHomeStaysHealthyWhileAnOutputThatNobodyReadsWaitsForSubscribers(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	for name, setting := range map[string]string{"without an expiry": "", "with an expiry": `expiry = "5s"`} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			h := up(t, 1, lampOutput, testbroker.Start(t).URL, setting)
-			h.hostOf("lamp")
-			h.send(1, 3)
-			time.Sleep(timing.TroublePatience + 4*time.Second)
-			if troubles := h.status().Troubles; len(troubles) > 0 {
-				t.Errorf("its troubles are %+v", troubles)
-			}
-			if listed := fmt.Sprint(h.losses().Unseen); setting != "" && !strings.Contains(listed, "nobody has subscribed") {
-				t.Errorf("the possible losses are %s", listed)
-			}
-		})
+	h := up(t, 1, lampOutput, testbroker.Start(t).URL, "")
+	h.hostOf("lamp")
+	h.send(1, 3)
+	time.Sleep(timing.TroublePatience + 4*time.Second)
+	if troubles := h.status().Troubles; len(troubles) > 0 {
+		t.Errorf("its troubles are %+v", troubles)
+	}
+}
+
+// See journal/bugs/expired-command-counts-as-done.md.
+func TestACommandThatExpiresWhileItWaitsForASubscriberIsReported(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := up(t, 1, lampOutput, testbroker.Start(t).URL, `expiry = "2s"`)
+	h.hostOf("lamp")
+	h.send(7, 7)
+	if failure := h.recv("errors", 1)[0]; !strings.Contains(failure, `"cause":"expired`) || !strings.Contains(failure, "7") {
+		t.Errorf("the error stream has %s", failure)
 	}
 }

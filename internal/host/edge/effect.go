@@ -357,10 +357,9 @@ func (f *effect) act() {
 	if count == 0 {
 		return
 	}
-	retry := f.resting.retry
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
-		view: f.edges.view, tried: f.tried, pause: retry.next(actRetry),
+		view: f.edges.view, tried: f.tried,
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.acting.site = f.site

@@ -50,8 +50,6 @@ type round struct {
 	began     time.Duration
 	bodyTime  time.Time
 	bodyClock view.Clock
-	// pause is what would follow an attempt that fails.
-	pause time.Duration
 
 	// outcomes has an entry for each task that needs no more attempts. If obstacle is set, it
 	// says why the next task does.
@@ -215,9 +213,6 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	switch {
 	case err == nil:
 		a = over(r.succeeded(t, results))
-	case errors.Is(err, component.ErrUnheeded) && r.expiredAt(t, &r.bodyClock, r.now().Add(r.pause+overrun)) != nil:
-		r.acting.MayBeLost(clipped(err))
-		a = over(outcome{seq: t.seq})
 	case refused, !returned && r.shape.Repeatable:
 		a = over(r.givenUp(t, err))
 	case notDone, r.shape.Repeatable && !errors.Is(err, component.ErrInDoubt):
