@@ -76,7 +76,11 @@ func (m *Member) passBatches() bool {
 	for b := &m.streamClient.batches; len(b.waiting) > 0 && m.isSaved(&b.waiting[0]) && brokerlink.CanTime(b.waiting[0].data, m.clock.Term()); {
 		first := b.waiting[0]
 		b.waiting = slices.Delete(b.waiting, 0, 1)
-		if m.brokerLink != nil && m.brokerLink.ID() == first.listener && !m.brokerLink.Take(first.data, m.moment(m.local.Env.Now())) {
+		if m.brokerLink == nil || m.brokerLink.ID() != first.listener {
+			continue
+		}
+		m.brokerLink.Recalls = m.View().Version >= brokerlink.RecallsSince
+		if !m.brokerLink.Take(first.data, m.moment(m.local.Env.Now())) {
 			return false
 		}
 	}

@@ -113,7 +113,11 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 	if lost && !farewell.Orderly {
 		b.noteMovedAway(s)
 	}
-	stranded := !farewell.Orderly && (lost || farewell.Unanswered || b.isCutOff(s))
+	if farewell.Recalled { // Its will comes no sooner than its keep-alive would have had it.
+		s.Grace = max(s.Grace, uint32(s.Silence/time.Second))
+		b.takeBack(s, farewell.Unwritten)
+	}
+	stranded := !farewell.Orderly && (lost || farewell.Recalled || farewell.Unanswered || b.isCutOff(s))
 	if farewell.Stalled || !farewell.Orderly && !stranded && s.unsure > 0 {
 		b.reportPossible(s.describe() + ": may have missed its last messages at QoS 0, since its connection broke while they were on their way")
 	}

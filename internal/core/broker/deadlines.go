@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"cmp"
+	"fmt"
+
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -27,11 +30,28 @@ func (b *Broker) deadlinesOf(expiries []byte) (deadlines []brokerlink.Deadline) 
 	return deadlines
 }
 
-// takeLapse ends a delivery that its listener has not written, as if it had expired in the queue.
+// lapseCauses completes the report for each cause of a Lapse.
+var lapseCauses = [...]string{
+	brokerlink.OnItsWay:       "they passed their mqtt_out's expiry on their way to its host",
+	brokerlink.Unwritten:      "they passed their mqtt_out's expiry behind earlier messages that it had yet to take",
+	brokerlink.Recalled:       "they passed their mqtt_out's expiry unconfirmed, so its connection was reset; it may have got them",
+	brokerlink.BehindRecalled: "they had an expiry, and its connection was reset for an earlier one that had passed its own",
+}
+
+// dropQuoting is for a delivery whose value the owner must learn. A message without a topic is not known.
+func (b *Broker) dropQuoting(s *session, message brokerlink.Message, cause string) {
+	if message.Topic == "" {
+		b.drop(s, "for it, because "+cause)
+	} else {
+		b.drop(s, fmt.Sprintf("for it, the last %.100q to %.200q, because %s", message.Payload, message.Topic, cause))
+	}
+}
+
+// takeLapse ends a delivery that its listener has given up, as if it had expired in the queue.
 func (b *Broker) takeLapse(s *session, e brokerlink.Event) bool {
 	lapse, ok := brokerlink.ReadLapse(e.Body)
-	if lapse.Commanded {
-		b.drop(s, "for it, because they passed their mqtt_out's expiry on their way to its host")
+	if ok && (lapse.Commanded || lapse.Cause == brokerlink.BehindRecalled) {
+		b.dropQuoting(s, lapse.Message, lapseCauses[lapse.Cause])
 	}
 	s.unwritten = max(0, s.unwritten-lapse.Weight)
 	if b.wakeIfOwed(s); lapse.Held {
@@ -40,4 +60,48 @@ func (b *Broker) takeLapse(s *session, e brokerlink.Event) bool {
 		b.complete(s, e.Packet)
 	}
 	return ok
+}
+
+// takeBack puts the deliveries that a connection was never written in front of its session's queue.
+func (b *Broker) takeBack(s *session, unwritten []byte) {
+	flight, later := s.flight.all(), s.waiting.count
+	fits := later <= maxSifted && !s.Overflowed // The whole queue must go round in this step.
+	var back []item
+	requeue := func(it item) {
+		it.arrived = cmp.Or(it.arrived, b.now())
+		back = append(back, it)
+	}
+	unsend := func(position int) {
+		if fits && s.stages[position] == sent {
+			s.setStage(position, done)
+			requeue(flight[position])
+		}
+	}
+	next := len(flight)
+	for r := wire.NewReader(unwritten); r.More(); {
+		switch o := brokerlink.ReadOrder(&r); {
+		case r.Err() != nil:
+		case o.QoS > 0:
+			if position, found := s.positionOf(o.Packet); found {
+				unsend(position)
+				next = position + 1
+			}
+		case fits:
+			requeue(item{id: b.newID(), size: len(o.Message), message: o.Message, retain: o.Retain, identifiers: o.Identifiers})
+		default:
+			b.drop(s, "for it, because its connection was reset for an earlier one that had expired, and its queue is long")
+		}
+	}
+	for ; next < len(flight); next++ { // These were still on their way to its host.
+		unsend(next)
+	}
+	for i := range back {
+		s.waiting.push(&back[i])
+	}
+	for ; len(back) > 0 && later > 0; later-- {
+		it, _ := s.waiting.front()
+		s.waiting.push(&it)
+		s.waiting.pop()
+	}
+	s.land()
 }

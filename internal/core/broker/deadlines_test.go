@@ -2,10 +2,13 @@ package broker
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // See journal/bugs/decided-delivery-outlives-expiry.md.
@@ -62,7 +65,7 @@ func (r *rig) command(qos byte) {
 	r.broker.route(nil, &m, &it)
 }
 
-const lapsedCommand = `client "lock": dropped 1 message for it, because they passed their mqtt_out's expiry on their way to its host`
+const lapsedCommand = `client "lock": dropped 1 message for it, the last "unlock" to "door", because they passed their mqtt_out's expiry on their way to its host`
 
 func TestACommandThatExpiresOnItsWayToItsHostIsReported(t *testing.T) {
 	for name, stall := range stalls {
@@ -105,5 +108,45 @@ func TestOnlyABatchWithDeadlinesWaitsForTheLeadersTime(t *testing.T) {
 	batch.Deadlines = []brokerlink.Deadline{{Left: time.Second}}
 	if data := batch.Append(nil); brokerlink.CanTime(data, 6) || !brokerlink.CanTime(data, 7) {
 		t.Error("its term is not what decides")
+	}
+}
+
+// The host has written the first command to a dead link, and nothing after it.
+func TestASessionKeepsWhatWasNotWrittenBehindARecalledCommand(t *testing.T) {
+	for name, h := range map[string]hello{"clean": {Client: "lock", Clean: true}, "lasting": lasting("lock")} {
+		for qos := range byte(3) {
+			t.Run(fmt.Sprint(name, " at QoS ", qos), func(t *testing.T) {
+				r := newRig(t)
+				h.Will, h.Silence, h.ReceiveMaximum = offline, 30*time.Second, 4
+				door := filter{Text: "door", QoS: qos}
+				lock, phone := r.client(h, door), r.client(hello{Client: "phone"}, filter{Text: "state"})
+				r.command(qos)
+				var want []string
+				for i, text := range []string{"a", large, "c", "d", "e"} { // Above QoS 0, the last two wait in the queue.
+					phone.send(brokerlink.Publish, uint16(i+1), message{Topic: "door", QoS: qos, Payload: []byte(text)}.Encode())
+					want = append(want, fmt.Sprint("door=", strings.TrimSpace(text), " q", qos))
+				}
+				r.wait(time.Second)
+				r.wait(time.Second)
+				sent := slices.DeleteFunc(lock.orders, func(o brokerlink.Order) bool { return o.Kind != brokerlink.Deliver })
+				if qos > 0 {
+					sent = sent[:len(sent)-1] // That is still on its way.
+				}
+				farewell := brokerlink.Farewell{Recalled: true}
+				for _, o := range sent[1:] {
+					o.Large = 0
+					farewell.Unwritten = o.Append(farewell.Unwritten)
+				}
+				lapse := sent[0].Lapsed(brokerlink.Recalled)
+				lock.send(lapse.Kind, lapse.Packet, lapse.Body)
+				lock.send(brokerlink.Close, 0, wire.MustJSON(farewell))
+				lock.closed = true
+				r.wait(20 * time.Second)
+				r.elect()
+				phone.expect()
+				r.client(h, door).expect(want...)
+				r.expectReports(`client "lock": dropped 1 message for it, the last "unlock" to "door", because ` + lapseCauses[brokerlink.Recalled])
+			})
+		}
 	}
 }

@@ -169,6 +169,7 @@ func (h *host) sendUp() bool {
 func (r *rig) moment() brokerlink.Moment { return brokerlink.Moment{Term: 1, At: int64(r.facts.Now)} }
 
 func (h *host) takeDown() bool {
+	h.link.Recalls = h.rig.facts.View.Version >= brokerlink.RecallsSince
 	return h.rig.pass(&h.stream.down, func(batch []byte) bool { return h.link.Take(batch, h.rig.moment()) })
 }
 

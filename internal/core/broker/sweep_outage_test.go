@@ -33,7 +33,7 @@ func TestOnlyAnOutputsQueuedMessageExpiresAtAnOutageOfDoubtfulLength(t *testing.
 // See journal/bugs/expiry-forgets-outage-behind-a-map.md.
 func TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet(t *testing.T) {
 	for _, c := range []struct {
-		// run is that of a command which has ended a wait since the outage. Only that outlasts a doubt.
+		// run is that of a command which has ended a wait since the outage.
 		run  uint64
 		set  time.Duration
 		want []string
@@ -41,7 +41,7 @@ func TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet(t *testing.T) {
 		r, lock := newRig(t), lasting("lock")
 		r.client(lock, filter{Text: "door", QoS: 1}).leave()
 		v, born := r.facts.View, view.Noted{At: r.facts.Time, Epoch: 1, Run: c.run}
-		v.Plan = view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1, Unsynced: c.run != 0}}
+		v.Plan = view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1}}
 		v.Clock = v.Clock.After(&v.Plan)
 		command := record.SavedOrigin{Origin: record.Origin{Birth: record.Birth{Noted: born}}, HasBirth: true}
 		value := wire.AppendBytes(wire.AppendBool(wire.AppendInt(wire.AppendBytes(wire.AppendBool(nil, false), "open"), 1), false), "door")

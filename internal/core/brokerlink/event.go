@@ -28,7 +28,7 @@ const (
 	Belated                          // a Late that has waited for over StaleAge, and whose client has gone; since version 5
 	Late                             // a varint and a Message, which has waited so many milliseconds at its host; since version 5
 	Quit                             // a varint and a Farewell: a Close whose client had nothing unanswered so many milliseconds ago; since RepeatsSince
-	Lapsed                           // a Lapse: the Link has held back a delivery that had expired; since DeadlinesSince
+	Lapsed                           // a Lapse: the host has held back a delivery that had expired; since DeadlinesSince
 )
 
 // Event is one thing that a listener tells the broker.
@@ -129,6 +129,10 @@ type Farewell struct {
 	Attended bool `json:"attended,omitempty" since:"5"`
 	// Unanswered says that the client hung up after it had waited for the broker's answer for LateAge or longer.
 	Unanswered bool `json:"unanswered,omitempty" since:"6"`
+	// Recalled says that the host has reset the connection, to take back a delivery that had expired on it.
+	Recalled bool `json:"recalled,omitempty" since:"7"`
+	// Unwritten then has the later deliveries, as encoded Orders. Only those at QoS 0 have their Message.
+	Unwritten []byte `json:"unwritten,omitempty" since:"7"`
 	// Fault says what was wrong with a packet at which the listener ended the connection.
 	Fault string `json:"fault,omitempty"`
 }

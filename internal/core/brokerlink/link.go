@@ -28,6 +28,9 @@ type Listener interface {
 
 // Link is a member's end of the channel. It is used on the member's loop.
 type Link struct {
+	// Recalls is set by the member from RecallsSince on.
+	Recalls bool
+
 	id       uint64
 	listener Listener
 
@@ -181,7 +184,7 @@ func (l *Link) Take(data []byte, present Moment) bool {
 	}
 	r, size := wire.NewReader(l.unsaved), len(l.unsaved)
 	for ; l.taken < batch.Taken && r.More(); l.taken++ {
-		if e := ReadEvent(&r); e.Kind != Lapsed { // That is the Link's own.
+		if e := ReadEvent(&r); e.Kind != Lapsed { // That has taken no credit.
 			l.listener.Saved(e)
 		}
 	}

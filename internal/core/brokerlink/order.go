@@ -68,6 +68,11 @@ type Order struct {
 	// Message is encoded. It is empty if Large is set, which then names one of the Batch's.
 	Message []byte
 	Large   uint64
+
+	// Due and Commanded are not encoded. From RecallsSince, the Link sets them to the Deadline of a delivery that must not
+	// arrive after it. Its listener may add the time to Due.
+	Due       time.Duration
+	Commanded bool
 }
 
 // Code is the one reason of an order that has no filters.

@@ -56,6 +56,7 @@ type conn struct {
 	hush     hush
 	lapse    lapse
 	arrivals arrivals
+	recall   recall
 	// room is for the packet in hand.
 	room *claim
 	// reachable ends shortly before the socket is closed for the loss of its address.
@@ -214,6 +215,7 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		ch.hub.loop.Serve(c.socket, read)
 	}
 	farewell.Fault = faultIn(err)
+	out.withdraw(&farewell)
 	last := c.lastEvent(farewell)
 	_ = ch.send(last.Kind, 0, last.Body) // If the hub has ended, the broker forgets it whole.
 	c.part()

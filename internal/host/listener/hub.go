@@ -112,6 +112,15 @@ func (ch *channel) close() {
 	delete(ch.hub.channels, ch.number)
 }
 
+// tell passes on an event that stands for an order. The broker's window bounds those, so it takes no credit.
+func (ch *channel) tell(e brokerlink.Event) {
+	h := ch.hub
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.append(e)
+	h.post()
+}
+
 // cost is an event's share of some credit. It leaves out a message's age, which may grow once the credit is taken.
 func cost(e brokerlink.Event, most int64) int64 {
 	e, _ = e.Unaged()
@@ -262,6 +271,8 @@ func (h *hub) Obey(order brokerlink.Order) {
 	case order.Kind == brokerlink.Disconnect:
 		ch.resume()
 		ch.part()
+	case expires(order):
+		order.Due += nonblock.Uptime()
 	}
 	if ch.orders = append(ch.orders, order); len(ch.orders) == 1 {
 		ch.stir()

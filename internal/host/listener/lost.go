@@ -39,7 +39,7 @@ func (n *census) enter(c *conn, network netip.Prefix) {
 	n.conns[c] = dialled(c) != n.address || time.Now().After(n.lostUntil)
 	// A socket must not outlast the address or the process. If the address came back, it would swallow the reset of a later connection from its port.
 	if dialled(c) == n.address {
-		c.linger(0)
+		c.setOnAddress(true)
 		// The next owner may have no route to this client, as to a container of this machine, so the reset must come from here.
 		if !network.Contains(endOf(c.socket.RemoteAddr()).Addr()) {
 			nonblock.CorkOf(c.socket).OutliveAddress()
@@ -47,15 +47,11 @@ func (n *census) enter(c *conn, network netip.Prefix) {
 	}
 }
 
-func (c *conn) linger(seconds int) {
-	_ = nonblock.CorkOf(c.socket).SetLinger(seconds) // It may be closed already.
-}
-
 func (n *census) leave(c *conn) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.conns[c] && dialled(c) == n.address { // Its last packets are still to be sent.
-		c.linger(-1)
+		c.setOnAddress(false)
 	}
 	delete(n.conns, c)
 }

@@ -3,7 +3,9 @@ package listener
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -23,6 +25,8 @@ type outlet struct {
 	job  *loop.Job
 	// failed is called once nothing more can be written.
 	failed func()
+	// tell is the channel's.
+	tell func(brokerlink.Event)
 
 	// busy guards the writer and the rest. The job hands it to the goroutine.
 	busy   sync.Mutex
@@ -30,11 +34,13 @@ type outlet struct {
 	// owed has the writer's own events that found no credit.
 	owed []brokerlink.Event
 	over bool
+	// heldSince is from when orders have waited for an acknowledgement, or 0.
+	heldSince time.Duration
 }
 
 // newOutlet starts with the orders given.
 func newOutlet(c *conn, ch *channel, first []brokerlink.Order, failed func()) *outlet {
-	o := &outlet{ch: ch, cork: nonblock.CorkOf(c.socket), orders: first, failed: failed}
+	o := &outlet{ch: ch, cork: nonblock.CorkOf(c.socket), orders: first, failed: failed, tell: ch.tell}
 	o.writer = writer{conn: c, send: o.sendSoon}
 	o.job = ch.hub.loop.NewLateJob(o.step)
 	if first[0].Code() == brokerlink.Success && c.hushIfHasty() {
@@ -56,8 +62,10 @@ func (o *outlet) step() {
 	if !o.busy.TryLock() {
 		return
 	}
-	if o.orders = o.ch.takeOrders(o.orders); o.over || len(o.orders) == 0 {
+	if o.orders = o.ch.takeOrders(o.orders); o.over && !o.isOverdue() {
 		o.orders = o.orders[:0]
+	}
+	if o.over || len(o.orders) == 0 || o.isHeld() {
 		o.busy.Unlock()
 		return
 	}
@@ -68,6 +76,7 @@ func (o *outlet) step() {
 			return nil // What comes before the end must still go out.
 		})
 		if err = errors.Join(err, failure); done && err == nil && len(o.owed) == 0 {
+			o.wrote()
 			o.busy.Unlock()
 			return
 		}
@@ -88,18 +97,21 @@ func (o *outlet) isPrompt() bool {
 }
 
 func (o *outlet) writeOrders() error {
-	err := o.obeyAll(o.orders)
-	clear(o.orders)
-	if o.orders = o.orders[:0]; cap(o.orders) > 64 { // a burst should leave nothing behind
+	count := o.writable()
+	err := o.obeyAll(o.orders[:count])
+	if o.orders = slices.Delete(o.orders, 0, count); len(o.orders) == 0 && cap(o.orders) > 64 { // a burst should leave nothing behind
 		o.orders = nil
 	}
+	o.askAgain(count > 0)
 	return err
 }
 
 // writeRest does whatever the loop could not, after the error that it met there.
 func (o *outlet) writeRest(err error) {
 	if _, failure := o.cork.Write(nil); err == nil && failure == nil {
+		o.wrote()
 		err = o.writeOrders()
+		o.wrote()
 	} else {
 		err = errors.Join(err, failure)
 	}

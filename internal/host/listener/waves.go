@@ -44,12 +44,16 @@ type acks struct {
 	wave         uint64
 }
 
-// add takes an event, and returns how long it may wait for others.
-func (w *waves) add(e brokerlink.Event, from *acks, now time.Time) time.Duration {
+func (w *waves) append(e brokerlink.Event) {
 	if w.events == nil {
 		w.events = wire.Borrow()
 	}
-	if w.events = e.Append(wire.Grow(w.events, brokerlink.Weight(len(e.Body)))); e.Kind == brokerlink.Complete {
+	w.events = e.Append(wire.Grow(w.events, brokerlink.Weight(len(e.Body))))
+}
+
+// add takes an event, and returns how long it may wait for others.
+func (w *waves) add(e brokerlink.Event, from *acks, now time.Time) time.Duration {
+	if w.append(e); e.Kind == brokerlink.Complete {
 		if from.wave != w.sent {
 			from.wave, from.count = w.sent, 0
 		}
