@@ -1,6 +1,6 @@
 # A command that waited through a long outage entered as new
 
-**Found by** an independent tester (a model), on the Body's broker.
+**Found by** an independent tester (a model), on the Body's broker. The fields and the trail that date repeats below have since given way to [one date](../one-date-for-repeats.md).
 
 **How it showed.** While the Body had no majority, a connected phone published UNLOCK, got no answer and hung up. The lock got it 80 s later, through an output whose `expiry` was 5 s.
 

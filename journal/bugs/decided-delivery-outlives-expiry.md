@@ -25,16 +25,16 @@ A message that is sent again still outlasts MQTT 5's own expiry, as that standar
 | The leader alone judges, as it sends the batch | That misses a host that is paused, and a batch that is sent ahead of its commit. |
 | Store the steady time in the order | It starts afresh when a majority restarts, which is the longest of these waits. |
 
-**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`. A wait after the host has taken the batch, as for a client that does not read, is not counted.
+**Limits.** This needs version 6. Until the version rises, a delivery can be late as at `3b4e5495`.
 
 **Tests.** With the host's judgement taken out, `TestADeliveryThatWaitsForItsCommitOrItsHostExpires` and `TestACommandThatExpiresOnItsWayToItsHostIsReported` fail. The tester's script passed in all three ways, and so did one record check of 80 s with 33 faults.
 The simulator's messages carry deadlines, but none is short enough to pass there. A checker that judged their age on arrival missed that planted fault in about 180 seeds of six stories, so it was left out. That needs a subscriber which gets short-lived messages all the time.
 
 ## Behind the subscriber's link
 
-This is open. The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
+The tester pulled a connected lock's cable for 12 s, and sent a command with `expiry = "2s"`. The lock heard it after 14.0 s, and nothing was reported. A lock that had disconnected got nothing, with a report.
 
-**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker does not.
+**Cause.** The host writes the command while it is fresh, and its kernel resends it until the link is back or the keep-alive ends the connection. [An effect recalls such bytes](action-outlives-cut.md), and the broker did not.
 
 **A fix that lost.** Commits `6f7d2abb` and `7b4d4c08` noted at which byte of the connection each such write ended, and asked the kernel how many bytes the client's end had acknowledged. If a command was not among them when it expired, the host reset the connection, which discards them.
 That stopped the late command over TCP, TLS and WebSocket, and reset no healthy link in 400 commands with an expiry of 200 ms. But independent testers (models) showed two worse faults within minutes, so it was undone:
@@ -46,7 +46,21 @@ That stopped the late command over TCP, TLS and WebSocket, and reset no healthy 
 
 **Wrong guess.** We took a reset for an ordinary lost connection, which costs only time. It also ends a clean session, and discards all progress on the bytes ahead of the command.
 
-**What a fix needs.** A command should be written only once the bytes before it are acknowledged, and be dropped unwritten if it expires first. Then only a command that is itself on a dead link calls for a reset.
-The broker must keep a clean session through that reset, as it does through the loss of a host, and report what was unconfirmed. `TCP_USER_TIMEOUT` is no way out: on paper it ends the connection just the same, and for any of its bytes.
+**The fix.** From version 7, a delivery with an expiry is written only to a socket whose earlier bytes are all acknowledged, and is dropped unwritten if it expires first. That costs no connection, so a slow link keeps its progress.
+Its write takes up to 16 KiB of what is ready with it, and nothing follows until the client's machine has that. If it expires first, the host resets the connection, and the broker reports it as in doubt, with its value.
+The host knows that it never wrote the later deliveries, and gives them back. The broker puts them in front of the queue, and keeps the session as it does after a lost host, even a clean one. The will waits as long as the keep-alive would have made it.
 
-**Test.** `TestACommandExpiresBehindItsSubscribersDeadLink` is marked to fail.
+| Option | Why not, on paper |
+|---|---|
+| Give each command a write of its own | A kernel may delay its acknowledgement by 40 ms or more, so a subscriber to everything would take about a dozen commands a second. |
+| Have the broker hold later messages back | Nothing would need giving back, but each command would cost that subscriber a commit. |
+| Report the later deliveries as unconfirmed | A clean session would again lose messages that have no expiry. |
+| `TCP_USER_TIMEOUT` | It ends the connection for any of its bytes. |
+
+**Cost.** A command, and whatever follows one, can wait for one delayed acknowledgement, as at a broker that uses Nagle's algorithm. A client whose link was dead misses the reset too, and hears nothing until its next packet or ping.
+Messages without an expiry that shared the recalled write are in doubt, and are reported if the session is clean. A held message at QoS 0 that has an expiry is dropped, with a report.
+
+**Limits.** A write that was made in time has 200 ms for its acknowledgement, since a kernel resends nothing sooner. A paused host resets nothing, and what the client's machine has taken cannot be recalled.
+
+**Tests.** `TestACommandExpiresBehindItsSubscribersDeadLink` and `TestACommandThatExpiresBehindEarlierBytesCostsNoConnection` failed before, and also have both faults of the fix that lost.
+`TestASessionKeepsWhatWasNotWrittenBehindARecalledCommand` and `TestFreshCommandsAmongOtherMessagesAllArriveInOrder` guard the other side.

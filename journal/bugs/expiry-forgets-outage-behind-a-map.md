@@ -52,9 +52,10 @@ Three more faults of the kind showed on the way.
 
 A second time beside the birth was weighed, with the age going by the earlier of the two. It takes 16 bytes of each origin where this takes 8, and every reader of a birth would have to know of it.
 
-**What no design can mend.** Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come. So an action that is carried out in that time cannot count the outage. [The promises](../../docs/promises.md#what-a-body-cannot-know) state that.
+**While no date has come.** Every clock and file then reads the same after a flicker as after three hours, so we carried such an action out, and called that a limit. A review (by a model) noted that the doubt itself is known, and that everywhere else a doubtful age counts as old.
+The exemption is gone, and the action expires with a report. On boards that never get a date, a flicker so expires every action with an `expiry` whose wait spans it. A valve needs none.
 
 **Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueAgesThroughAnOutageBehindAnyWait` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
-`TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService` guards that limit.
+`TestAWaitThroughAnUntimedOutageEndsButLeavesItsAgeInDoubt` failed before that, and replaces a test that had demanded the exemption.
 `TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet` demanded the exception. `TestAValveThatAWaitOpenedOnTheWrongDateStaysOpenForItsWholeWait` and `TestOnlyAnActionWithAnExpiryIsDroppedBehindAWaitThatEndedOnTheWrongDate` replace it.
 `TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet`, `TestWhatATimerGivesOnTheWrongDateAgesThroughTheOutage` and `TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet` failed before the last fix.

@@ -1,6 +1,6 @@
 # A command can outlive its expiry by up to a second
 
-This is open, and `3b4e5495` has it too.
+The tester's cases are fixed, and two others are open.
 
 **Found by** an independent tester (a model), on three real hosts at 3,000 messages a second. A message with an expiry of 2 s was repeated after 1.9 s, and reached a subscriber whose host had been cut off after 2.6 s.
 
@@ -13,9 +13,15 @@ This is open, and `3b4e5495` has it too.
 | 2.1 s | 2.81 s |
 | 0.2 s, with no repeat | 0.82 s |
 
-**Cause.** [Waits on the way to the leader](broker-outage-keeps-old-command.md) are counted coarsely, by `brokerlink.LateAge`. `waitOfRepeat` rounds a repeat's down to whole seconds.
-A host counts a wait of under a second as none, and a longer one in quarters of a second, rounded down. Each wait is rounded by itself, so several can add up to more.
+**Cause.** [Waits on the way to the leader](broker-outage-keeps-old-command.md) were counted coarsely. The broker rounded a repeat's down to whole seconds.
+A host counted a wait of under a second as none, and a longer one in quarters of a second, rounded down. Each wait was rounded by itself, so several could add up to more.
 
-**A fix** must count each wait as it was measured. To round up would make a fresh repeat expire. A session's trail keeps whole seconds, so it would need finer dates too.
+**Fix.** Each of those waits is counted in milliseconds. A message that follows a silence is also dated by the kernel, which shows a pause that is too short for the host's pulse.
+Messages whose ages are within 20 ms share the greatest of them as they enter the program, since a feed has one age, and a flood would otherwise take a feed for each message.
 
-**Tests.** `TestARepeatsWaitCountsInFull` and `TestAWaitOfUnderASecondAtAHostCounts` are marked to fail.
+**Tests.** `TestARepeatsWaitCountsInFull` and `TestAWaitOfUnderASecondAtAHostCounts` failed before.
+
+**Still open.** Both were found by reading.
+
+- A block that holds a value back, such as a `delay`, forgets a lateness of under a second, so that a Body which keeps up stores none. The same threshold also tells which waits follow the date (`Lateness.End`), so that needs a field of its own first. `TestAValueThatComesUnderASecondLateLeavesAWaitAsOld` is marked to fail.
+- The kernel dates only a socket's last byte. So if a host is stopped for under a second, a later packet hides that much of an earlier one's wait. It has no test.

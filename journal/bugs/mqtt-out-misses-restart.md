@@ -25,7 +25,7 @@ An ordered output cannot wait for one topic and pass another, so one with a comp
 **A wrong step.** In `2e357dfe` such an output waited in that minute whatever the uptime. On a real host, a topic that nobody read then showed as `stuck` and failed `health` after each restart. By the code, that would also fail the trial of an upgrade.
 
 **The wait was taken for a fault.** An independent tester (a model) showed that this remained in Mosquitto's first minute, and after every restart if the login could read the version but not the uptime. The output showed as `stuck`, and `upgrade` went back. With an `expiry`, its values also went to `errors`.
-The output cannot tell a lamp that is late from a topic that nobody reads, so it must wait, and must not call that a fault. It now answers `component.Unheeded`, which its host tries again without recording an obstacle. A value that would expire before the next attempt counts as done, with a possible loss, as at the end of the minute.
+The output cannot tell a lamp that is late from a topic that nobody reads, so it must wait, and must not call that a fault. It now answers `component.Unheeded`, which its host tries again without recording an obstacle. A value that would expire before the next attempt counted as done, which was [a bug](expired-command-counts-as-done.md).
 Not waiting where the uptime is hidden would have left such a lamp without its OFF. Excusing `stuck` in a trial would have hidden real faults, and still failed `health`.
 
 **A trap.** A host probes after each attempt that is not done. At a broker that gives a login one connection, that probe ended the output's connection, which looked like a new outage, so the minute never ended. The probe now passes without connecting if the broker has just answered.

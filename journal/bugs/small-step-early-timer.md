@@ -23,4 +23,5 @@ A wait across such a restart is up to 0.6 s late. A greeting that takes over 0.4
 
 **A third fix.** An `expiry` now [leaves the margin out](two-cold-starts-age-timers.md#expiry), so it can come up to 0.6 s early, and no longer late. `TestAnOutputsExpiryCountsTheWholeOfARestart` failed before on a real host.
 
-**Still open.** A wait is still late by the margin, and from version 6 [by that of each restart](timer-between-two-outages.md). `TestARestartOfAllAgesAValueByItsWholeLength` is marked to fail.
+**A fourth fix.** The value of a wait that spanned the restart still took the margin into its birth, and was that much younger. The end of a wait is no longer exempt in `Clock.Earliest`. The wait itself stays late by [each restart's margin](timer-between-two-outages.md), as it must.
+`TestARestartOfAllAgesAValueByItsWholeLength` failed before. It had asked the timers' own reckoning to drop the margin, and now asks the one that an `expiry` goes by.

@@ -64,9 +64,9 @@ var Mutants = []Mutant{
 	mutant("the loss of a host is not reported", "unseen.go", "l.left ||", "PLANTED || l.left ||", history.ReadingLost),
 	mutant("a former connection's messages are dropped in silence", "takeover.go", "case f.Former.Passed:",
 		"case PLANTED && f.Former.Passed:\ncase f.Former.Passed:", history.ReadingLost).in("flapping-leader"),
-	mutant("a repeat counts as new", "repeats.go", "if s.duplicate != r.packet {", "if PLANTED || s.duplicate != r.packet {", history.StaleRead).in("split-2-2"),
-	mutant("a wait on the way to the leader does not count", "publish.go", "e, wait := e.Unaged()",
-		"e, wait := e.Unaged(); if PLANTED { wait = 0 }", history.StaleRead).in("split-2-2"),
+	mutant("a repeat counts as new", "repeats.go", "if s.duplicate != packet {", "if PLANTED || s.duplicate != packet {", history.StaleRead).in("split-2-2"),
+	mutant("a wait on the way to the leader does not count", "publish.go", "e, _ = e.Unaged()",
+		"e, _ = e.Unaged(); if PLANTED { b.heardAfter = 0 }", history.StaleRead).in("split-2-2"),
 	mutant("a follower obeys what is foretold before its own sync", "../body/broker.go", "return b.index <=",
 		"return PLANTED || b.index <=", history.Minority, history.Missing, history.Repeated).in("saved-then-dark"),
 }
