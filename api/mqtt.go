@@ -11,6 +11,7 @@ type MQTTUser struct {
 	// Rules are tried in order, and what none allows is denied. A user who has none may use every topic.
 	Rules []MQTTRule `json:"rules,omitempty"`
 	// Issuer is as a Token's. Once that has ended, the user is Suspended until it is set again.
+	// One that is set with an Issuer and no password keeps its issuer; any other becomes the caller's.
 	Issuer    string `json:"issuer,omitempty"`
 	Suspended bool   `json:"suspended,omitempty"`
 	// Awaits names the unconfirmed member that a user came from, if it is Suspended only until that member is kept.

@@ -283,3 +283,13 @@ func TestACopyReplacesNothingWakesNobodyAndOwnsUpToGaps(t *testing.T) {
 	}
 	present.Expect("lamp", "OFF")
 }
+
+// See journal/bugs/import-adopts-users.md.
+func TestImportedRulesLeaveAUserWithItsIssuer(t *testing.T) {
+	testkit.Long(t)
+	h := BrokerHosts(t, 1)[0]
+	token := Fetch[api.Token](t, "token", "issue", "fitter", "--role", "owner", "--dir", h.Dir)
+	Expect(t, 0, "", "a password", "mqtt", "user", "lamp", "--addr", token.Hosts[0].Addrs[0], "--token", token.Token)
+	Succeed(t, "mqtt", "import", "--acl", Write(t, "acl", "user lamp\ntopic lamp/#\n"), "--dir", h.Dir)
+	Expect(t, 0, "cannot connect: lamp", "", "token", "revoke", "fitter", "--dir", h.Dir)
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -12,10 +13,10 @@ import (
 )
 
 // Cramped returns a device whose folder is alone on a small disk, which only its own commands see.
-func Cramped(t *testing.T, name string, mib int) *Device {
+func Cramped(t *testing.T, name string, mib int, options ...string) *Device {
 	t.Helper()
 	disk := t.TempDir()
-	keeper := exec.Command("sh", "-c", `mount -t tmpfs -o size="$1"m small "$2" && echo mounted && exec cat`, "sh", fmt.Sprint(mib), disk)
+	keeper := exec.Command("sh", "-c", `mount -t tmpfs -o "$1" small "$2" && echo mounted && exec cat`, "sh", strings.Join(append(options, fmt.Sprintf("size=%dm", mib)), ","), disk)
 	keeper.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	stdin, err := keeper.StdinPipe()
 	Must(t, err)

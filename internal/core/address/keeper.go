@@ -1,6 +1,7 @@
 package address
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -280,6 +281,10 @@ func unfit(setting view.Address, reason string) Fitness {
 
 // observe takes in the offers, and returns the term of the latest leader in touch that has made its choice known, or 0.
 func (k *Keeper) observe(f *Facts) (told uint64) {
+	// A former member's machine is a stranger's.
+	maps.DeleteFunc(k.hardware, func(id view.MemberID, _ string) bool {
+		return !slices.ContainsFunc(f.Saved, func(m view.Member) bool { return m.ID == id })
+	})
 	for _, c := range f.Members {
 		if term := c.Offer.Appoints.Term; term > told && (term == f.Led || term >= max(k.appointed.Term, f.Led)) {
 			k.appointed, told = c.Offer.Appoints, term

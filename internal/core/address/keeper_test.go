@@ -188,3 +188,19 @@ func TestAnOwnerThatWasPausedAnnouncesNothingOnAnOldWord(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/address-of-a-former-member.md.
+func TestTheAddressIsLeftToAFormerMembersMachine(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		r := newRig()
+		r.facts.Saved = []view.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+		r.pass(2 * time.Second)
+		if r.facts.Members = r.facts.Members[:2]; removed {
+			r.facts.Saved = r.facts.Saved[:2]
+		}
+		r.pass(time.Second)
+		if r.Claimed("3"); r.Offer().Holds == removed {
+			t.Errorf("with the other member removed: %v, it keeps the address: %[1]v", removed)
+		}
+	}
+}

@@ -69,6 +69,9 @@ func listedUser(v *view.View, user record.BrokerUser, rules []api.MQTTRule) api.
 // storedUser checks a user, and hashes its password. If it has none or the same, it keeps that of the user whom it replaces.
 func storedUser(user api.MQTTUser, replaced record.BrokerUser, issuer view.Issuer, readers password.Readers) (record.BrokerUser, error) {
 	stored := record.BrokerUser{Name: user.Name, Hash: user.Hash, Issuer: issuer, Suspended: user.Suspended && user.Name != ""}
+	if user.Issuer != "" && user.Password+user.Hash == "" && replaced.Hash != "" && !replaced.Suspended {
+		stored.Issuer = replaced.Issuer // It comes back as it was listed, with a password that its issuer chose.
+	}
 	if old, err := password.Parse(replaced.Hash); err == nil && user.Hash == "" && user.Password != "" && old.Matches([]byte(user.Password)) {
 		user.Password = ""
 	}

@@ -70,7 +70,7 @@ func margin(s body.Status) (survives int, advice string) {
 	case t.spare > 0:
 		return linkMargin(s, t.spare)
 	case len(t.full) > 0 && (t.voting+len(t.full) >= 0 || len(t.away) == 0):
-		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and")
+		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and") + ", or some inodes if `df -i` shows few"
 	case len(t.small) > 0 && t.voting >= 0:
 		return 0, MakeRoom(t.small)
 	case s.Vouchable && s.Disk == "" && len(t.away) > 0:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 )
@@ -20,6 +21,8 @@ const (
 	reserveSize = 16 << 20
 	// plenty is the free space of a roomy disk.
 	plenty = 1 << 30
+	// Below fewInodes free ones, each counts as room for one file of inodeBytes. So they run short as bytes do.
+	fewInodes, inodeBytes = 4096, 256 << 10
 	// roomTTL is how long one reading of the free space is believed.
 	roomTTL = 20 * time.Millisecond
 )
@@ -28,6 +31,8 @@ const (
 type room struct {
 	dir      string
 	lastFree atomic.Uint64
+	// byInodes is set while it is the inodes that bound that.
+	byInodes atomic.Bool
 	reading  sync.Mutex
 	readAt   time.Time
 }
@@ -35,7 +40,9 @@ type room struct {
 // Room returns an error that wraps ErrNoRoom if the disk is too full to take new work.
 // Writes still succeed for as long as they fit. It is cheap enough to call for each request.
 func (s *Store) Room() error {
-	if free := s.fs.freeSpace(); free < headroom {
+	if free := s.fs.freeSpace(); free < headroom && s.fs.byInodes.Load() {
+		return fmt.Errorf("%w: %s has %d inodes free and needs %d; delete some files, however small", ErrNoRoom, s.dir, free/inodeBytes, headroom/inodeBytes)
+	} else if free < headroom {
 		return fmt.Errorf("%w: %s has %d MiB free and needs %d", ErrNoRoom, s.dir, free>>20, headroom>>20)
 	}
 	return nil
@@ -83,6 +90,11 @@ func (w *watchedFS) measure() {
 	free := uint64(math.MaxUint64)
 	if usage, err := w.GetDiskUsage(w.dir); err == nil && usage.TotalBytes > 0 {
 		free = usage.AvailBytes
+	}
+	var system unix.Statfs_t // Those that make inodes as they go report none.
+	scarce := unix.Statfs(w.dir, &system) == nil && system.Files > 0 && system.Ffree < fewInodes && system.Ffree*inodeBytes < free
+	if w.byInodes.Store(scarce); scarce {
+		free = system.Ffree * inodeBytes
 	}
 	w.lastFree.Store(free)
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,8 @@ type fileWriter struct {
 	// sheet is set for a file that a spreadsheet would open.
 	sheet bool
 	line  device.Content
+	// wasSpecial is set once the name has stood for a device or a pipe.
+	wasSpecial atomic.Bool
 }
 
 // oneLine keeps a value from passing for several.
@@ -74,7 +77,7 @@ func (w *fileWriter) Probe(site component.Site) error {
 	if err := checkRoom(path); err != nil {
 		return err
 	}
-	info, err := os.Stat(path)
+	info, err := w.examine(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		path = filepath.Dir(path)
@@ -125,6 +128,9 @@ func (w *fileWriter) Perform(_ context.Context, site component.Site, action comp
 }
 
 func (w *fileWriter) save(site component.Site, path, line string, lease func() error) error {
+	if _, err := w.examine(path); errors.Is(err, errUnplugged) {
+		return component.NotDone(err)
+	}
 	if w.replace {
 		if err := swap(site, path, line, lease); !errors.Is(err, errInPlace) {
 			return err
@@ -175,9 +181,14 @@ func (w *fileWriter) write(file *os.File, line string, lease func() error) (int,
 			return 0, err
 		}
 	}
+	if err := finishStump(file); err != nil {
+		return 0, err
+	}
 	n, err := file.WriteString(line)
 	if err != nil && n > 0 && takeBack(file, int64(n)) {
 		n = 0
+	} else if err != nil && n > 0 {
+		noteStump(file, line[n:])
 	}
 	return n, err
 }
@@ -232,7 +243,7 @@ func (w *fileWriter) open(path string) (*os.File, error) {
 		flags ^= os.O_APPEND | os.O_TRUNC
 	}
 	file, err := os.OpenFile(path, flags, 0)
-	if !errors.Is(err, fs.ErrNotExist) {
+	if !errors.Is(err, fs.ErrNotExist) || w.namesDevice(path) {
 		return file, err
 	}
 	if file, err = os.OpenFile(path, flags|os.O_CREATE, 0o600); err != nil {
