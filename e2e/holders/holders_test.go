@@ -80,7 +80,7 @@ func TestAFullDiskShowsEverywhereAndFreeingItHelps(t *testing.T) {
 	a.Do("deploy", Sums)
 	a.HeldBy("a", "b", "c")
 	c.Impose("disk_full", true)
-	const advice = "free some space on the disk of c"
+	const advice = "free some space on the disk of c, or some inodes if `df -i` shows few"
 	for _, d := range []*Device{a, b, c} {
 		d.Await("the full disk", func(s bodyline.Status) bool {
 			return s.Survives == 0 && s.Advice == advice && strings.HasSuffix(s.Members[2].Disk, "full")
