@@ -19,13 +19,20 @@ func (r review) blobsHandedOver(holders view.Holders) bool {
 		r.jointFrom.height, r.jointFrom.index = r.SavedHeight, r.SavedIndex
 	}
 	from := r.jointFrom
-	done := !r.UsesBlobs || r.majority(view.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
+	done := !r.UsesBlobs || !r.fetchesBesideBlind(holders) && r.majority(view.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
 		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || h.Missing.Only && !r.deletesCopy(holders))
 	})
 	if done {
 		r.jointFrom.index = 0
 	}
 	return done
+}
+
+// fetchesBesideBlind reports whether a new holder has said that it lacks segments, which a blind one among the others cannot give.
+func (r review) fetchesBesideBlind(holders view.Holders) bool {
+	return slices.ContainsFunc(holders.Voters, r.View.Blinded) && slices.ContainsFunc(r.Hosts, func(host Host) bool {
+		return host.Holdings.LacksSegments && slices.Contains(holders.Voters, host.Holdings.ReplicaID)
+	})
 }
 
 // deletesCopy reports whether a change ends the replica of a holder whose blobs may yet be read.
@@ -68,8 +75,9 @@ func (r review) strandsSegments(change view.Holders) bool {
 		if member == nil || member.Blind || seated(replicaID) && seated(change.Voters[blind]) {
 			return false
 		}
-		host := r.hostOf(member)
-		return host == nil || host.Holdings.LacksSegments
+		// Holdings say nothing of a snapshot that is still on its way.
+		host, standing := r.hostOf(member), r.ready[replicaID]
+		return host == nil || host.Holdings.LacksSegments || standing == nil || !standing.hasLog
 	})
 }
 
