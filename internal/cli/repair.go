@@ -378,9 +378,10 @@ func succeed(h *host.Host, old *view.View, enrolment api.Enrolment, keepDevices 
 	maps.Copy(seen, h.Body(old.Body).Further())
 	maps.Copy(seen, survivors)
 	maps.DeleteFunc(seen, func(name string, _ replica.Position) bool { return slices.Contains(without, name) })
-	if further := furtherThan(new(api.LogEnd(image.End)), seen); len(further) > 0 {
+	blind := blindHolder(old, without)
+	if err := checkFurthest(old, h.Key(), image.End, seen, blind); err != nil {
 		image.Close()
-		return nil, fmt.Errorf("nothing was changed: this host has less than %s; recover there, or if that is gone too, add --without %s", list(further), strings.Join(further, ","))
+		return nil, err
 	}
 	var heir *host.Body
 	// A value is given up only if no other survivor may have it.
@@ -397,13 +398,20 @@ func succeed(h *host.Host, old *view.View, enrolment api.Enrolment, keepDevices 
 		if image.Partial {
 			kind = "waiting"
 		}
-		return nil, fmt.Errorf("nothing was changed: this host lacks %s values that %s may have; run them together until its status has no Fetching line, "+
-			"or if they are gone or lack those too, add --without %s", kind, list(others), strings.Join(others, ","))
+		remedy := "run them together until its status has no Fetching line"
+		if slices.Contains(others, blind) {
+			remedy += ", or " + sealedRemedy(old, blind)
+		}
+		return nil, fmt.Errorf("nothing was changed: this host lacks %s values that %s may have; %s, "+
+			"or if they are gone or lack those too, add --without %s", kind, list(others), remedy, strings.Join(others, ","))
 	} else if err != nil {
 		return nil, withRoomAdvice(err)
 	}
 	if image.Gap != "" {
 		fmt.Fprintf(stderr, "Warning: %s. Another holder may do better.\n", image.Gap)
+	}
+	if blind != "" {
+		fmt.Fprintf(stderr, "If anything was saved while this host was off, %s.\n", sealedRemedy(old, blind))
 	}
 	if kept == "" {
 		fmt.Fprintln(stderr, "The disk had no room to keep the old data as a backup too; take one with `bodyline backup`.")

@@ -27,7 +27,7 @@ func (m *Member) logEnds() map[string]replica.Position {
 }
 
 // Further lists the survivors whose logs were seen to go further than this member's, and all that were seen
-// while it lacked large values. The map is never modified.
+// while it lacked large values. A remote holder that had no more is listed with this member's own end. The map is never modified.
 func (m *Member) Further() map[string]replica.Position { return m.further }
 
 func (m *Member) compareSurvivors() {
@@ -37,10 +37,34 @@ func (m *Member) compareSurvivors() {
 	own := m.local.Replica.Salvageable()
 	for name, end := range m.logEnds() {
 		if m.further[name].Before(end) && (own.Before(end) || name != m.View().NameOf(m.local.Self.Member) && m.custody.Lacking() > 0) {
-			further := map[string]replica.Position{}
-			maps.Copy(further, m.further)
-			further[name], m.further = end, further
-			m.local.Env.Changed()
+			m.noteFurther(name, end)
 		}
 	}
+	m.compareRemote(own)
+}
+
+// compareRemote records each meeting without a leader, even in a majority, since `recover` cannot ask a remote holder.
+func (m *Member) compareRemote(own replica.Position) {
+	if m.leader != nil || m.peers.Leading() != nil {
+		return
+	}
+	key, _ := m.View().RemoteHolder()
+	remote, p := m.View().MemberByKey(key), m.peers.ByKey(key)
+	if remote == nil || p == nil || !p.Present() {
+		return
+	}
+	end := cmp.Or(p.Greeting.Last, p.Greeting.Unused)
+	if end.Before(own) {
+		end = own
+	}
+	if m.further[remote.Name].Before(end) {
+		m.noteFurther(remote.Name, end)
+	}
+}
+
+func (m *Member) noteFurther(name string, end replica.Position) {
+	further := map[string]replica.Position{}
+	maps.Copy(further, m.further)
+	further[name], m.further = end, further
+	m.local.Env.Changed()
 }
