@@ -109,6 +109,8 @@ type Membership struct {
 	Offers   []string `json:"offers"`
 	// Held is set from a recovery until the release.
 	Held bool `json:"held,omitempty"`
+	// SavedUntil comes with a recovery. The new Body has nothing that its ancestor saved later.
+	SavedUntil time.Time `json:"saved_until,omitzero"`
 	// SleepRisk comes with a join, and is that of the Body's Status with this member in it.
 	SleepRisk string `json:"sleep_risk,omitempty"`
 	// Dials comes with the join of a later Body. It lists the addresses, beyond public ones, at which the host will look for its members.

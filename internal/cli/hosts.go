@@ -11,7 +11,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/hearthnet/bodyline/api"
@@ -106,6 +108,10 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*ap
 	}
 	if membership.SleepRisk != "" {
 		next += "\nThe Body now depends on a member that sleeps: " + membership.SleepRisk + "."
+	}
+	if until := membership.SavedUntil; !until.IsZero() {
+		next += fmt.Sprintf("\nIt has what was saved until %s, %s. `bodyline recv errors` lists any of that which the copy lacked.",
+			until.Local().Format(time.DateTime), humanize.Time(until))
 	}
 	if membership.Held {
 		next += "\nIt is held: " + api.HeldSummary + "; " + api.HeldAdvice + "."

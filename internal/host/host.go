@@ -245,6 +245,7 @@ func (h *Host) Start() {
 	}
 	h.tasks.Go(h.seekUnclaimed)
 	h.tasks.Go(h.callOnFounders)
+	h.tasks.Go(h.proveSealedCopies)
 }
 
 const (

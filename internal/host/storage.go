@@ -21,6 +21,9 @@ type storage struct {
 	options store.Options
 	// tidy is given each store before the members are.
 	tidy func(*store.Store)
+	// asideOptions never change. They open files that were set aside, for whoever has put a token in readingAside.
+	asideOptions store.Options
+	readingAside chan struct{}
 
 	start  sync.Once
 	ctx    context.Context
@@ -47,6 +50,7 @@ type mount struct {
 
 func newStorage(dir string, options store.Options, tidy func(*store.Store)) *storage {
 	s := &storage{dir: dir, options: options, tidy: tidy, tried: make(chan struct{}), closed: make(chan struct{})}
+	s.asideOptions, s.readingAside = options, make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

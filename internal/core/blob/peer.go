@@ -122,7 +122,11 @@ func (s *Store) tell() {
 		for _, id := range p.untold {
 			p.say(itemHave, id)
 			e := cmp.Or(s.entries[id], &entry{})
-			p.items = wire.AppendBytes(wire.AppendBytes(p.items, []byte(s.offered(e))), []byte(e.given))
+			given := e.given
+			if len(s.peers) == 1 { // It asks last for what others have been given, and there are no others.
+				given = nil
+			}
+			p.items = wire.AppendBytes(wire.AppendBytes(p.items, []byte(s.offered(e))), []byte(given))
 		}
 		if p.untold = p.untold[:0]; len(p.items) > 0 {
 			s.messages++

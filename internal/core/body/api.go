@@ -153,6 +153,9 @@ func (m *Member) SetCondition(condition Condition) {
 	if r := m.local.Replica; r != nil {
 		r.SetFree(condition.DiskFree)
 		r.SetShare(condition.DiskShare)
+		if room := r.SealedRoom(); m.blind() && room > 0 && !condition.Full {
+			m.local.Condition.DiskRoom = room
+		}
 	}
 }
 

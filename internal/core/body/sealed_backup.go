@@ -3,7 +3,9 @@ package body
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
@@ -20,9 +22,29 @@ func (i sealedImage) Close() {
 }
 
 // SealedBackup gives all that a blind member has, for replica.Unseal. It needs no other member, since the home may be gone.
+// The image is nil if no such replica is at work, and SalvageSealed may then find one.
 func (m *Member) SealedBackup(done func(Image, *Error)) {
 	m.sealedBackups = append(m.sealedBackups, done)
 	m.local.WakeAt(m.local.Now)
+}
+
+// SalvageSealed returns the sealed copy that a storage has, whatever its standing, or replica.ErrNoCopy.
+func SalvageSealed(storage disk.Storage, tuning Tuning) (Image, error) {
+	store, err := blob.Open(blob.Config{Files: blob.Files{Disk: storage.Blobs, PieceBytes: tuning.WithDefaults().PieceBytes, Matches: blind.BlobMatches}})
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := replica.SalvageSealed(storage)
+	if err != nil {
+		return nil, err
+	}
+	addBlobs(sealed, store)
+	return sealed, nil
+}
+
+func addBlobs(sealed *replica.SealedCopy, store *blob.Store) {
+	sealed.Files = store.Files
+	sealed.Blobs = slices.DeleteFunc(store.Filed(), func(name blob.ID) bool { return !store.Sealed(name) })
 }
 
 func (m *Member) pollSealedBackups() {
@@ -33,15 +55,14 @@ func (m *Member) pollSealedBackups() {
 			continue
 		}
 		if r == nil || !r.Blind() || r.Installing() {
-			done(nil, &Error{Code: Rejected, Reason: "this host has no sealed copy of the Body"})
+			done(nil, nil)
 			continue
 		}
 		sealed := r.SealedCopy()
 		if sealed == nil {
 			return
 		}
-		sealed.Files = store.Files
-		sealed.Blobs = slices.DeleteFunc(store.Filed(), func(name blob.ID) bool { return !store.Sealed(name) })
+		addBlobs(sealed, store)
 		done(sealedImage{sealed, m, store.Pin(sealed.Blobs)}, nil)
 	}
 }

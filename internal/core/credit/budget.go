@@ -43,6 +43,9 @@ func DiskLimit(spare, cushion int64) int64 {
 	return coarse(max(diskShare*(min(spare, 1<<56)-cushion), spare/2, 1), 3)
 }
 
+// Coarse rounds a limit down as DiskLimit does.
+func Coarse(limit int64) int64 { return coarse(limit, 3) }
+
 // coarse keeps the leading binary digits of a number, so that small changes are not news.
 func coarse(n int64, digits int) int64 {
 	dropped := max(bits.Len64(uint64(max(n, 0)))-digits, 0)

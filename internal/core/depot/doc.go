@@ -9,5 +9,7 @@
 //     So whatever a leader has been told is there stays there, unless that leader or a later one drops it.
 //   - A leader counts the holder only for a saved reservation. It drops a blob only if its own saved state
 //     has no use for it, and the holder's log reaches that state.
+//   - The holder keeps the program and state of one whole position until it has those of a later one (position.go).
+//     A base, which replaces all earlier positions, follows its blobs.
 //   - Nothing from the holder reaches a caller before it has opened, and matched the hash that the log has.
 package depot

@@ -3,6 +3,7 @@ package depot
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
@@ -20,6 +21,9 @@ type Shelf struct {
 	replicaID uint64
 	orders    []order
 	dropped   map[blob.ID]bool
+	// unread has the files that this round has yet to check, the next of them at checkAt.
+	unread  []blob.ID
+	checkAt time.Duration
 }
 
 // order is a blob to fetch. It is begun once there is room for it.
@@ -83,6 +87,28 @@ func (s *Shelf) Poll(stream *leaderstream.Stream) {
 		}
 	}
 	s.flush()
+	s.checkNext()
+}
+
+// One file is read every checkGap, and none twice within proofLasts.
+const checkGap, proofLasts = 10 * time.Second, time.Hour
+
+// checkNext finds damage while there is a home to mend it, since nothing else reads a sealed blob until that is gone.
+func (s *Shelf) checkNext() {
+	m, store := s.member, s.member.Blobs
+	if m.Now < s.checkAt {
+		if len(s.unread) > 0 {
+			m.WakeAt(s.checkAt)
+		}
+		return
+	}
+	if s.checkAt = m.Now + checkGap; len(s.unread) == 0 {
+		s.unread = slices.DeleteFunc(store.Filed(), func(name blob.ID) bool { return !store.Sealed(name) || store.ProvenSince(name, m.Now-proofLasts) })
+	}
+	if len(s.unread) > 0 {
+		store.Check(s.unread[0])
+		s.unread = s.unread[1:]
+	}
 }
 
 func (s *Shelf) list() {
@@ -115,8 +141,10 @@ func (s *Shelf) Take(stream *leaderstream.Stream, listing uint64, payload []byte
 			delete(s.dropped, w.name)
 			s.orders = append(s.orders, order{word: w})
 		case wordDrop:
-			s.dropped[w.name] = true
-			store.Sweep()
+			if w.number != unlessWhole || !store.Sealed(w.name) {
+				s.dropped[w.name] = true
+				store.Sweep()
+			}
 		}
 	})
 }

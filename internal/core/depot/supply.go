@@ -30,14 +30,18 @@ type Supply struct {
 	lacking  []ledger.Use
 	shipping []*file
 	// unused has the files to drop, in the order in which they were found so. That was last done at the checkpoint reviewed.
-	unused   []*file
-	reviewed uint64
-	orders   uint64
+	// Those of state pass on to outdated, and wait there for a later whole position.
+	unused, outdated []*file
+	reviewed         uint64
+	orders           uint64
+	positions
 }
 
 type file struct {
 	name, id blob.ID
 	whole    bool
+	// state is set if it may be a program or a key of state, and sought while the goal waits for it.
+	state, sought bool
 	// unusedAt is a log index at which the saved state had no use for it, or 0.
 	unusedAt uint64
 	shipment *shipment
@@ -68,6 +72,7 @@ func (h *Home) EndSupply() {
 }
 
 func (s *Supply) forget() {
+	s.endGoal()
 	for _, f := range s.shipping {
 		f.endShipment()
 	}
@@ -96,7 +101,7 @@ func (s *Supply) Take(listing uint64, payload []byte) bool {
 	return eachWord(payload, func(w word) {
 		switch f := s.files[w.name]; {
 		case w.kind == wordListed && s.replicaID == 0:
-			s.files[w.name] = &file{name: w.name, whole: w.number == 1}
+			s.files[w.name] = &file{name: w.name, whole: w.number == 1, state: w.number == 1}
 		case w.kind == wordReplica:
 			s.replicaID = w.number
 		case f == nil:
@@ -104,7 +109,9 @@ func (s *Supply) Take(listing uint64, payload []byte) bool {
 			f.whole = true
 			f.endShipment()
 		case w.kind == wordDamaged && f.whole:
-			f.whole = false
+			if f.whole = false; f.state && s.goal != nil {
+				s.giveUpGoal()
+			}
 			s.lacking = slices.Insert(s.lacking, 0, ledger.Use{ID: f.id, Since: 1})
 		}
 	})
@@ -122,7 +129,7 @@ func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings
 		s.forget()
 	}
 	if secret := saved.View.BlobSecret(); !secret.IsZero() && s.saved == nil && s.replicaID != 0 {
-		s.saved, s.secret, s.lacking = saved, secret, saved.Blobs()
+		s.saved, s.secret, s.lacking, s.moved = saved, secret, saved.Blobs(), true
 		s.recognise(saved)
 	}
 	if s.saved == nil {
@@ -130,6 +137,8 @@ func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings
 	}
 	s.shipping = slices.DeleteFunc(s.shipping, func(f *file) bool { return !s.advance(f, saved) })
 	h := msg.Holdings{ReplicaID: s.replicaID, Reserved: s.shipReserved(saved)}
+	matched := m.Replica.Matched(s.replicaID)
+	s.pursueGoal(saved, matched)
 	stranded := s.shipLacking(saved)
 	if len(s.lacking) > 0 {
 		h.LacksSince = s.lacking[0].Since
@@ -137,12 +146,12 @@ func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings
 	if stranded { // It lacks only what the leader does.
 		h.Missing.Only = ownMissing.Only
 	}
-	matched := m.Replica.Matched(s.replicaID)
 	if v := saved.View; len(v.Holders.Outgoing) > 0 && matched >= v.JointAt.Index {
 		h.Height = v.Height
 	}
 	if at := m.Replica.Checkpointed(); at != s.reviewed {
 		s.reviewed = at
+		s.reviewGoal(saved)
 		s.findUnused(saved)
 	}
 	s.dropUnused(saved, matched)
@@ -230,7 +239,10 @@ func (s *Supply) advance(f *file, saved *ledger.Ledger) bool {
 	ship := f.shipment
 	switch {
 	case ship == nil:
-	case !saved.NeedsBlob(f.id): // No leader has counted this copy, or it would have been whole.
+	case !f.sought && !saved.NeedsBlob(f.id) && f.state && saved.View.Version >= sparingVersion:
+		f.endShipment()
+		s.say(wordDrop, f.name, unlessWhole)
+	case !f.sought && !saved.NeedsBlob(f.id): // No leader has counted this copy, or it would have been whole.
 		s.drop(f)
 	case ship.reading == nil:
 	case ship.reading.Data != nil:
@@ -254,10 +266,12 @@ func (s *Supply) offer(f *file, data []byte) {
 	})
 }
 
+func (f *file) stays(saved *ledger.Ledger) bool { return f.sought || saved.KeepsBlob(f.id) }
+
 func (s *Supply) findUnused(saved *ledger.Ledger) {
 	var found []*file
 	for f := range maps.Values(s.files) {
-		if f.unusedAt == 0 && !saved.KeepsBlob(f.id) {
+		if f.unusedAt == 0 && !f.stays(saved) {
 			f.unusedAt, found = saved.Index, append(found, f)
 		}
 	}
@@ -267,12 +281,23 @@ func (s *Supply) findUnused(saved *ledger.Ledger) {
 
 // dropUnused waits for the holder's log, since whoever recovers from its copy alone needs the blobs as of where that ends.
 func (s *Supply) dropUnused(saved *ledger.Ledger, matched uint64) {
-	for ; len(s.unused) > 0 && s.unused[0].unusedAt <= matched; s.unused = s.unused[1:] {
-		if f := s.unused[0]; saved.KeepsBlob(f.id) {
-			f.unusedAt = 0
-		} else if f.unusedAt != 0 && s.files[f.name] == f {
-			s.drop(f)
+	for ; len(s.unused) > 0 && s.unused[0].unusedAt <= matched && s.hasProgram(matched); s.unused = s.unused[1:] {
+		if f := s.unused[0]; f.state {
+			s.outdated = append(s.outdated, f)
+		} else {
+			s.dropIfUnused(f, saved)
 		}
+	}
+	for ; len(s.outdated) > 0 && s.outdated[0].unusedAt <= s.wholeAt; s.outdated = s.outdated[1:] {
+		s.dropIfUnused(s.outdated[0], saved)
+	}
+}
+
+func (s *Supply) dropIfUnused(f *file, saved *ledger.Ledger) {
+	if f.stays(saved) {
+		f.unusedAt = 0
+	} else if f.unusedAt != 0 && s.files[f.name] == f {
+		s.drop(f)
 	}
 }
 
@@ -289,7 +314,8 @@ func (s *Supply) gain(uses []ledger.Use) {
 		return
 	}
 	for _, use := range uses {
-		s.fileOf(use.ID)
+		f := s.fileOf(use.ID)
+		f.state = f.state || use.State
 	}
-	s.lacking = append(s.lacking, uses...)
+	s.lacking, s.moved = append(s.lacking, uses...), s.moved || len(uses) > 0
 }

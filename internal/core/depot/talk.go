@@ -16,8 +16,11 @@ const (
 
 	// These go down.
 	wordFetch // a number for the answer
-	wordDrop
+	wordDrop  // unlessWhole, or 0
 )
+
+// From the version sparingVersion, a drop may spare a file that has become whole while the order was on its way.
+const unlessWhole, sparingVersion = 1, 7
 
 // mostWordBytes is about the size of one item.
 const mostWordBytes = 16 << 10

@@ -31,6 +31,9 @@ func (l *Leader) noteDisks() {
 	l.storage.Disks = l.storage.Disks[:0]
 	for _, link := range l.servers {
 		c := &link.hello.Condition
+		if link.Peer.Blind {
+			l.member.Replica.SetSealedRoom(c.DiskRoom)
+		}
 		l.storage.Disks = append(l.storage.Disks, limits.Disk{
 			Host: link.host, Stream: link.ID, ReplicaID: link.hello.ReplicaID, Share: c.DiskShare, Room: c.DiskRoom, Full: c.Full, Spent: c.Spent,
 		})

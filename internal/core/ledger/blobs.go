@@ -30,6 +30,8 @@ type blobUses struct {
 	unusedBytes int
 	// checkpoints counts those that have begun.
 	checkpoints uint64
+	// stopgaps is nil except in a restore.
+	stopgaps *stopgaps
 }
 
 type usedBlob struct {
@@ -42,6 +44,8 @@ type usedBlob struct {
 type Use struct {
 	blob.ID
 	Since uint64
+	// State is set by GainedBlobs if that use is one of those of StateBlobs, or an earlier program.
+	State bool
 }
 
 // named is a Ref that waits in a stream, as its last value.
@@ -71,7 +75,6 @@ func (l *Ledger) write(f folder, writes []byte, named bool) {
 
 // put stores a value, or deletes it if it is empty, and follows the blobs that it and the old one name.
 func (l *Ledger) put(f folder, key, value []byte) {
-	l.keys.put(f, key, value)
 	var ref blob.Ref
 	names := false
 	switch f.kind {
@@ -80,6 +83,10 @@ func (l *Ledger) put(f folder, key, value []byte) {
 	case doubtKeys:
 		ref, names = blob.First(value)
 	}
+	if l.stopgaps != nil && f.kind == stateKeys {
+		l.noteStopgap(f, key, ref.ID)
+	}
+	l.keys.put(f, key, value)
 	if len(l.uses) > 0 {
 		l.endUse(f, wire.View(key), ref.ID)
 	}
@@ -92,7 +99,7 @@ func (l *Ledger) beginUse(f folder, key string, id blob.ID, bytes int) {
 	if _, begun := l.uses[f][key]; id.Size > 0 && !begun {
 		l.keys.put(usesFolder, useKey(f, key), wire.AppendUints(id.Append(nil), uint64(bytes)))
 		if l.countUse(f, key, id, l.Index) {
-			l.gained = append(l.gained, Use{id, l.Index})
+			l.gained = append(l.gained, Use{id, l.Index, f.kind == stateKeys || f.kind == programKeys})
 		}
 	}
 }
@@ -271,7 +278,7 @@ func (l *Ledger) UnusedBlobBytes() int { return l.unusedBytes }
 func (l *Ledger) Blobs() (all []Use) {
 	for id, b := range l.blobs {
 		if b.uses > 0 {
-			all = append(all, Use{id, b.since})
+			all = append(all, Use{ID: id, Since: b.since})
 		}
 	}
 	slices.SortFunc(all, func(a, b Use) int { return cmp.Or(cmp.Compare(a.Since, b.Since), bytes.Compare(a.Hash[:], b.Hash[:])) })

@@ -44,6 +44,9 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	}
 	l.View.Forebears, l.View.ForebearsEpochs = old.HeirsForebears()
 	l.View.Recovery = old.RecoveryAfter(l.Time, now)
+	if max(found.Founder.Newest, old.Version) >= view.UntilVersion {
+		l.View.Recovery.Until = l.Time
+	}
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, legacy, now); err != nil {
 		return err

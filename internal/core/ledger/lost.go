@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -17,7 +18,7 @@ import (
 // One holder's disk may lack blobs that were saved on the others. A Body that is made from it alone
 // goes on without them, and says so in its error stream.
 
-// LoseBlobs gives up every value whose blob is missing.
+// LoseBlobs gives up every value whose blob is missing. A key of state goes back to its stopgap, if it has one.
 func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 	l.file()
 	if ref, ok := blob.Read(l.Source()); ok && missing(ref.ID) {
@@ -33,25 +34,14 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 		l.endUses(presents)
 	}
 	lose := func(c int, f folder, what string, drop func(key []byte)) {
-		count := 0
-		for _, key := range slices.Sorted(maps.Keys(l.uses[f])) {
-			if missing(l.uses[f][key]) {
-				drop([]byte(key))
-				count++
-			}
+		keys := l.keysMissing(f, missing)
+		for _, key := range keys {
+			drop(key)
 		}
-		if count > 0 && c != graph.None {
-			cause := fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from", count, what)
-			l.AppendFailures(record.Failure{Component: l.Graph.Components[c].Name, Cause: cause}.Append(nil))
-		}
+		l.reportLost(c, len(keys), what, "")
 	}
 	for c := range l.Accounts {
-		f := l.stateFolder(c, false)
-		lose(c, f, "keys of its state", func(key []byte) {
-			ref, _ := blob.Read(l.get(f, key))
-			l.Accounts[c].Bytes -= int64(len(key) + ref.Bytes())
-			l.put(f, key, nil)
-		})
+		l.loseState(c, missing)
 	}
 	for stream, flow := range l.Flows {
 		owner, values, doubts := l.Graph.Streams[stream].Owner, folder{chunkKeys, flow.ID}, folder{doubtKeys, flow.ID}
@@ -63,6 +53,54 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 	}
 	return l.err
 }
+
+func (l *Ledger) keysMissing(f folder, missing func(blob.ID) bool) (keys [][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(l.uses[f])) {
+		if missing(l.uses[f][key]) {
+			keys = append(keys, []byte(key))
+		}
+	}
+	return keys
+}
+
+func (l *Ledger) loseState(c int, missing func(blob.ID) bool) {
+	f := l.stateFolder(c, false)
+	lost, older, since := 0, 0, l.Time
+	for _, key := range l.keysMissing(f, missing) {
+		earlier := l.stopgaps.of(f, key)
+		l.Accounts[c].Bytes += stateBytes(key, earlier.value) - stateBytes(key, l.get(f, key))
+		if l.put(f, key, earlier.value); len(earlier.value) == 0 {
+			lost++
+		} else {
+			older, since = older+1, min(since, earlier.until)
+		}
+	}
+	l.reportLost(c, lost, "keys of its state", "")
+	l.reportLost(c, older, "keys of its state", " in their last form, so they are older, and may lack changes from "+Moment(since)+" on")
+}
+
+func stateBytes(key, value []byte) int64 {
+	if ref, large := blob.Read(value); large {
+		return int64(len(key) + ref.Bytes())
+	} else if len(value) > 0 {
+		return int64(len(key) + len(value))
+	}
+	return 0
+}
+
+func (l *Ledger) reportLost(c, count int, what, outcome string) {
+	if count > 0 && c != graph.None {
+		l.ReportLoss(l.Graph.Components[c].Name, fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from%s", count, what, outcome))
+	}
+}
+
+// ReportLoss leaves word in the error stream of what a recovery goes without.
+func (l *Ledger) ReportLoss(component, cause string) {
+	l.AppendFailures(record.Failure{Component: component, Cause: cause}.Append(nil))
+}
+
+// Moment gives a time of the Body as such a report does.
+func Moment(at int64) string { return time.Unix(0, at).UTC().Format(time.RFC3339) }
 
 // markLost empties the Refs of a stream's chunks whose blobs were given up.
 func (s *stock) markLost(chunks []record.Chunk) {
@@ -81,6 +119,6 @@ func (l *Ledger) ReportRejected() (cause string) {
 	}
 	cause = fmt.Sprintf("the survivor's state is out of step with its log, so recovery leaves out %s, the first because %s; "+
 		"saved values, state and edits may be missing", english.Plural(l.rejected, "record", ""), l.firstRejection)
-	l.AppendFailures(record.Failure{Component: "recover", Cause: cause}.Append(nil))
+	l.ReportLoss("recover", cause)
 	return cause
 }

@@ -38,3 +38,13 @@ func TestHistoriesOutgrowOnlyADiskThatAMajorityCanDoWithout(t *testing.T) {
 		t.Errorf("an allowance gives the limit %+v", s.limit)
 	}
 }
+
+// journal/bugs/sealed-copy-outgrows-its-disk.md
+func TestABlindHoldersAllowanceLeavesRoomForTwoBases(t *testing.T) {
+	v := &view.View{Members: []view.Member{
+		{ID: 1, Name: "a", ReplicaID: 1, DiskShare: 100 << 20}, {ID: 2, Name: "coop", ReplicaID: 2, DiskShare: 160 << 20, Blind: true},
+	}}
+	if least := new(Storage).leastLimit(v); least.bytes != 50<<20 || least.by != "coop" {
+		t.Errorf("the limit is %+v", least)
+	}
+}

@@ -86,6 +86,13 @@ func (s *Storage) leastBound(v *view.View) limit {
 	if member := v.LeastShare(); member != nil && s.limitWithin(member.DiskShare) < least.bytes {
 		least = limit{bytes: s.limitWithin(member.DiskShare), share: member.DiskShare, by: member.Name}
 	}
+	for i := range v.Members {
+		if m := &v.Members[i]; m.Blind && m.ReplicaID != 0 && m.DiskShare > 0 {
+			if bytes := view.SealedLimitWithin(s.besidePrograms(m.DiskShare)); bytes < least.bytes {
+				least = limit{bytes: bytes, share: m.DiskShare, by: m.Name}
+			}
+		}
+	}
 	for _, d := range s.Disks {
 		member := v.Member(d.Host.Member)
 		if member == nil || member.ReplicaID == 0 {

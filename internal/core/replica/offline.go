@@ -66,48 +66,58 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 	if ancestor == nil {
 		return ledger.New(state, 0, found, now)
 	}
-	var batch []disk.Change
-	var size int
-	var failed error
-	restored := map[blob.ID]bool{}
-	tail := sealedTail{state: state, files: files, restored: restored}
-	err := ancestor(func(key, value []byte) bool {
-		if inSealedTail(key) {
-			if len(batch) > 0 {
-				failed, batch = state.Write(batch), nil
-			}
-			if failed == nil {
-				failed = tail.take(key, value)
-			}
-			return failed == nil
+	tail := newSealedTail(state, files)
+	err := restore(ancestor, tail)
+	if again := tail.beforeMissingProgram(); err == nil && again != nil {
+		if tail, err = again, state.Write([]disk.Change{clearArea(0)}); err == nil {
+			err = restore(ancestor, tail)
 		}
-		if id, isBlob, err := restoreBlob(files, key, value); isBlob {
-			restored[id], failed = true, err
-			return err == nil
-		}
-		batch = append(batch, disk.Change{Key: append([]byte{0}, key...), Value: bytes.Clone(value)})
-		if size += len(key) + len(value); size >= offlineBatchBytes {
-			failed, batch, size = state.Write(batch), nil, 0
-		}
-		return failed == nil
-	})
-	if err = errors.Join(err, failed); err == nil {
-		err = errors.Join(state.Write(batch), tail.finish())
 	}
 	if err != nil {
 		return nil, err
 	}
-	first, err := ledger.Open(state, 0)
+	first, err := tail.finish()
 	if err != nil {
 		return nil, err
 	}
 	if err := first.LoseSegments(state); err != nil {
 		return nil, err
 	}
-	if err := first.LoseBlobs(func(id blob.ID) bool { return !restored[id] }); err != nil {
+	if err := first.LoseBlobs(func(id blob.ID) bool { return !tail.restored[id] }); err != nil {
 		return nil, err
 	}
 	return first, first.Refound(found, now)
+}
+
+// restore writes an ancestor's keys and blobs, and gives the tail what is its own.
+func restore(ancestor func(func(key, value []byte) bool) error, tail *sealedTail) error {
+	var batch []disk.Change
+	var size int
+	var failed error
+	err := ancestor(func(key, value []byte) bool {
+		if inSealedTail(key) {
+			if len(batch) > 0 {
+				failed, batch = tail.state.Write(batch), nil
+			}
+			if failed == nil {
+				failed = tail.take(key, value)
+			}
+			return failed == nil
+		}
+		if id, isBlob, err := restoreBlob(tail.files, key, value); isBlob {
+			tail.restored[id], failed = true, err
+			return err == nil
+		}
+		batch = append(batch, disk.Change{Key: append([]byte{0}, key...), Value: bytes.Clone(value)})
+		if size += len(key) + len(value); size >= offlineBatchBytes {
+			failed, batch, size = tail.state.Write(batch), nil, 0
+		}
+		return failed == nil
+	})
+	if err = errors.Join(err, failed); err != nil {
+		return err
+	}
+	return tail.state.Write(batch)
 }
 
 // ErrNoCopy is the error of Salvage for a disk that has nothing of the Body.

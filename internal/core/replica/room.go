@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // The leader's limit on a Body goes by the holders that are in touch. So one that catches up guards its own disk,
@@ -42,6 +43,22 @@ type room struct {
 
 // SetShare says how much the host allows the Body to store, or 0 if it has no bound.
 func (r *Replica) SetShare(bytes int64) { r.room.share = bytes }
+
+// SealedRoom is what a Body may store so that this replica, if blind, has room for its next base. It is 0 if there is no bound.
+// It counts what the replica holds already, and so stays the same from one base to the next.
+func (r *Replica) SealedRoom() (limit int64) {
+	if r.room.free > 0 {
+		held, _ := r.stored()
+		if a := r.vault.arriving; a != nil {
+			held += int64(a.bytes)
+		}
+		limit = credit.Coarse(max(view.SealedLimitWithin((r.room.free-credit.Headroom)/r.scaled(1)+held), 1))
+	}
+	if allowed := view.SealedLimitWithin(r.room.share); allowed > 0 && (limit == 0 || allowed < limit) {
+		return allowed
+	}
+	return limit
+}
 
 // SetFree says how many bytes the disk has free, or 0 if that is unknown.
 func (r *Replica) SetFree(bytes int64) {

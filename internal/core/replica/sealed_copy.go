@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,8 @@ const (
 
 	// openedEntry takes the place of sealedEntry in what Unseal gives: the position, and the record.
 	openedEntry = "~opened entry"
+	// listedBlob comes there between the base and the entries, with the name of each blob that will follow those.
+	listedBlob = "~listed blob"
 )
 
 // SealedCopy is all that a blind replica had at one moment. It may be used off the loop.
@@ -33,6 +36,7 @@ type SealedCopy struct {
 	Files blob.Files
 	Blobs []blob.ID
 
+	// replica is nil for a copy that was salvaged.
 	replica  *Replica
 	body     ident.Body
 	snapshot disk.Snapshot
@@ -59,9 +63,50 @@ func (r *Replica) SealedCopy() *SealedCopy {
 	return c
 }
 
+// SalvageSealed is SealedCopy for a replica that is stopped, or may take no part. Since it only reads, it asks for no standing.
+// One that has started over still has its last base, until the next has come.
+func SalvageSealed(storage disk.Storage) (*SealedCopy, error) {
+	stored, extents, err := storage.Log.Load()
+	if err != nil {
+		return nil, err
+	}
+	m, err := readMeta(stored, &Witnesses{})
+	if err != nil {
+		return nil, err
+	}
+	c := &SealedCopy{area: m.area, log: storage.Log, snapshot: storage.State.Snapshot()}
+	if err := c.findBase(m); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.commit = c.base.Index
+	for _, extent := range extents {
+		if extent.Index == c.last()+1 && m.blindness == blindWithBase {
+			c.unsettled = append(c.unsettled, extent.Term)
+		}
+	}
+	return c, nil
+}
+
+func (c *SealedCopy) findBase(m meta) error {
+	if m.blindness != blindWithBase {
+		if left, err := c.snapshot.Get(manifestKey(m.area)); left == nil || m.blindness == sighted {
+			return cmp.Or(err, ErrNoCopy)
+		}
+		m.blindness = blindWithBase
+	}
+	v, err := readVault(c.snapshot, &m, nil)
+	if err == nil {
+		c.body, c.base = v.outline.Body, v.base
+	}
+	return err
+}
+
 // Close releases the copy.
 func (c *SealedCopy) Close() {
-	c.snapshot.Close()
+	if c.snapshot.Close(); c.replica == nil {
+		return
+	}
 	v := &c.replica.vault
 	c.replica.Owner.Post(func() { v.copies = slices.DeleteFunc(v.copies, func(other *SealedCopy) bool { return other == c }) })
 }
@@ -113,6 +158,9 @@ func (c *SealedCopy) eachEntry(give func(string, []byte) error) error {
 	for next := c.base.Index + 1; next <= c.last(); {
 		entries, err := c.log.Entries(next, c.last()+1, offlineBatchBytes)
 		if err != nil {
+			if errors.Is(err, disk.ErrDamaged) {
+				return err
+			}
 			return fmt.Errorf("%w: %w", errOvertaken, err)
 		}
 		for _, entry := range entries {
@@ -149,6 +197,9 @@ func IsSealed(first []byte) bool { return string(first) == sealedHead }
 func Unseal(each func(visit func(key, value []byte) bool) error, ringFor func(ident.Body) (*seal.Ring, error), visit func(key, value []byte) bool) error {
 	u := unsealer{ringFor: ringFor, visit: visit}
 	var failed error
+	if u.names, failed = listBlobs(each); failed != nil {
+		return failed
+	}
 	err := each(func(key, value []byte) bool {
 		failed = u.take(key, value)
 		return failed == nil
@@ -162,7 +213,21 @@ func Unseal(each func(visit func(key, value []byte) bool) error, ringFor func(id
 	return errors.Join(err, failed)
 }
 
+// listBlobs reads only the first key of a backup that is not sealed.
+func listBlobs(each func(visit func(key, value []byte) bool) error) (names [][]byte, err error) {
+	sealed := false
+	err = each(func(key, _ []byte) bool {
+		if name, isBlob := bytes.CutPrefix(key, []byte(sealedBlob)); isBlob && sealed {
+			names = append(names, bytes.Clone(name))
+		}
+		sealed = sealed || IsSealed(key)
+		return sealed
+	})
+	return names, err
+}
+
 type unsealer struct {
+	names   [][]byte
 	ringFor func(ident.Body) (*seal.Ring, error)
 	visit   func(key, value []byte) bool
 	ring    *seal.Ring
@@ -216,6 +281,9 @@ func (u *unsealer) openPart(sealed []byte) error {
 	u.parts++
 	for in := wire.NewReader(pairs); in.More() && err == nil; {
 		err = u.give(in.Bytes(), in.Bytes())
+	}
+	for ; u.parts == u.base.parts && len(u.names) > 0 && err == nil; u.names = u.names[1:] {
+		err = u.give([]byte(listedBlob), u.names[0])
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
@@ -52,4 +53,40 @@ func TestACopyFromAmidAChangeOfKeysNeedsBoth(t *testing.T) {
 		}
 	}
 	testkit.Must(t, unsealWith(copied, openerOf(server)))
+}
+
+// See journal/bugs/sealed-copy-outgrows-its-disk.md.
+func TestTheLogAndTwoBasesFitInABlindReplicasDisk(t *testing.T) {
+	r := newTrio(t).at(coop)
+	for _, disk := range []struct{ free, share int64 }{{credit.Headroom + 400<<20, 0}, {1 << 40, 400 << 20}} {
+		r.SetFree(disk.free)
+		r.SetShare(disk.share)
+		room := r.SealedRoom()
+		for stored := int64(1 << 20); stored <= room+room/4; stored += 1 << 20 { // A Body can pass its limit by a quarter.
+			if peak := max(stored, room) + mostSealedLog(stored, room) + stored; peak > 400<<20 {
+				t.Fatalf("with a limit of %d, a state of %d may take %d of %+v", room, stored, peak, disk)
+			}
+		}
+		if room < 100<<20 || mostSealedLog(1<<20, room) != 2<<20 {
+			t.Errorf("%+v gives a limit of %d, or needless bases", disk, room)
+		}
+	}
+}
+
+// A disk that starts over, as one does after a move, is refilled. The home may be destroyed meanwhile.
+func TestABlindReplicaThatStartsOverGivesItsLastBase(t *testing.T) {
+	c := newTrio(t)
+	r := c.at(coop)
+	base := r.Base()
+	r.TakeBlind(40)
+	c.run(between(0, 0))
+	copied, err := SalvageSealed(r.Storage)
+	testkit.Must(t, err)
+	defer copied.Close()
+	if testkit.Must(t, unsealWith(copied, openerOf(laptop))); copied.base.Position != base {
+		t.Errorf("the copy is at %v", copied.base.Position)
+	}
+	if _, err := SalvageSealed(c.at(laptop).Storage); !errors.Is(err, ErrNoCopy) {
+		t.Errorf("a replica that can read gave %v", err)
+	}
 }

@@ -42,13 +42,18 @@ type sealing struct {
 	toldKey    *seal.Key
 	toldHeight uint64
 	stock      stock
-	upload     *upload
+	// room is its SealedRoom, or 0.
+	room   int64
+	upload *upload
 	// retryAt is when a base may be offered again that is not needed at once.
 	retryAt time.Duration
 }
 
 // stock is what the blind replica last said that it has: a base for an audience, and so many bytes of log after it.
-type stock struct{ base, audience, logBytes uint64 }
+type stock struct {
+	told                     bool
+	base, audience, logBytes uint64
+}
 
 // ForBlind reports whether a message is of a kind that a blind replica may be sent.
 func ForBlind(message []byte) bool {
@@ -154,7 +159,7 @@ func (r *Replica) receiveFromBlind(from uint64, data []byte) {
 }
 
 func (r *Replica) noteStock(from uint64, in *wire.Reader) {
-	if told := (stock{in.Uint(), in.Uint(), in.Uint()}); in.Err() == nil && from == r.sealing.to {
+	if told := (stock{true, in.Uint(), in.Uint(), in.Uint()}); in.Err() == nil && from == r.sealing.to {
 		r.sealing.stock = told
 	}
 }

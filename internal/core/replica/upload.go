@@ -7,7 +7,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/flight"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -29,6 +32,50 @@ type upload struct {
 	window      flight.Window
 	// heardAt is when the replica last answered, or its connection broke.
 	heardAt time.Duration
+	// next is nil unless the base has had to wait for blobs, which are named under secret.
+	next   *NextBase
+	secret ident.Hash
+}
+
+// NextBase is a base that is not sent until the blind replica has the blobs of its program and state, since it replaces a copy that is whole.
+type NextBase struct {
+	Index uint64
+	Blobs []blob.ID
+
+	sends, givenUp bool
+}
+
+// Send lets the base go.
+func (b *NextBase) Send() { b.sends = true }
+
+// GiveUp has a later base take its place.
+func (b *NextBase) GiveUp() { b.givenUp = true }
+
+// NextBase returns the one that waits, or nil.
+func (r *Replica) NextBase() *NextBase {
+	if u := r.sealing.upload; u != nil && u.next != nil && !u.next.sends && !r.outdated(u) {
+		return u.next
+	}
+	return nil
+}
+
+// outdated reports whether a base can no longer be given its blobs.
+func (r *Replica) outdated(u *upload) bool {
+	return u.next != nil && !u.next.sends && (u.next.givenUp || u.secret != r.ledger.View.BlobSecret())
+}
+
+// awaitBlobs follows the making of an upload's image. A first base replaces nothing, and so need not wait.
+func (r *Replica) awaitBlobs(u *upload) {
+	if stock := r.sealing.stock; stock.told && stock.base == 0 || !r.ledger.KeepsBlobs() || r.ledger.View.BlobSecret().IsZero() {
+		return
+	}
+	l, err := ledger.Open(u.image.snapshot, u.image.area)
+	if r.fail(err); err != nil {
+		return
+	}
+	if blobs := l.StateBlobs(); len(blobs) > 0 {
+		u.next, u.secret = &NextBase{Index: u.Index, Blobs: blobs}, l.View.BlobSecret()
+	}
 }
 
 func (u *upload) close() {
@@ -82,6 +129,7 @@ func (r *Replica) beginUpload(to uint64) {
 		if u.sealer, u.key = s.key, s.key.ID(); u.Index >= s.floor && u.Term == r.leading {
 			u.audience = s.audience
 		}
+		r.awaitBlobs(u)
 	}))
 }
 
@@ -106,8 +154,19 @@ func (r *Replica) baseIsDue() bool {
 	if s.stock.base == 0 || r.ledger.Index < s.floor || r.ledger.Term != r.leading || !r.Owner.Reaches(s.to) {
 		return false
 	}
-	return s.stock.logBytes > uint64(max(int64(r.CheckpointBytes), 2*r.ledger.StoredBytes())) || s.stock.audience != s.audience
+	return s.stock.logBytes > uint64(max(int64(r.CheckpointBytes), mostSealedLog(r.ledger.StoredBytes(), s.room))) || s.stock.audience != s.audience
 }
+
+// mostSealedLog is how much log may follow a base. A longer one saves the uplink, but must leave room for the next base.
+func mostSealedLog(stored, room int64) int64 {
+	if room == 0 {
+		return 2 * stored
+	}
+	return min(2*stored, max(room+room/2-stored, room/4))
+}
+
+// SetSealedRoom passes on what the blind replica has said of its disk, for this term.
+func (r *Replica) SetSealedRoom(bytes int64) { r.sealing.room = bytes }
 
 func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
 	s := &r.sealing
@@ -121,7 +180,7 @@ func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
 		}
 	case u.image == nil:
 	// An image keeps the store from freeing space, and the log from being trimmed.
-	case u.sealer != s.key, r.log.bytesAfter(u.Index) > 2*r.storedBytes+int64(r.mostUnwritten()/2):
+	case u.sealer != s.key, r.outdated(u), r.log.bytesAfter(u.Index) > 2*r.storedBytes+int64(r.mostUnwritten()/2):
 		r.endUpload(false)
 	case now >= u.heardAt+resumeTime && !r.Owner.Reaches(s.to):
 		r.endUpload(false)
@@ -129,7 +188,7 @@ func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
 		if now >= u.heardAt+resumeTime { // It may have dropped what it was sent.
 			u.rewind(now)
 		}
-		if r.Owner.Reaches(s.to) {
+		if r.Owner.Reaches(s.to) && r.NextBase() == nil {
 			r.sendParts(u)
 		}
 		return u.heardAt + resumeTime

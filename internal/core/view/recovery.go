@@ -4,12 +4,17 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
+// UntilVersion is the first whose recoveries have Until.
+const UntilVersion = 7
+
 // Recovery is what a release must know of how its Body began.
 type Recovery struct {
 	// Since is the last epoch of the last ancestor that acted.
 	Since uint64 `json:"since"`
 	// Undated is set if the calendar was before the ancestor's last record, so that nobody knows how long ago that was.
 	Undated bool `json:"undated,omitempty"`
+	// Until is the time of the last record that the recovery had, or 0 if that is not known.
+	Until int64 `json:"until,omitempty" since:"7"`
 }
 
 func (v *View) LastRecovery() Recovery {

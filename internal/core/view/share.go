@@ -4,3 +4,6 @@ package view
 // quarter, and the error stream by a little over an eighth. That leaves an eighth of the share for the value that was entering.
 // See journal/bugs/history-drops-for-room.md.
 func LimitWithin(share int64) int64 { return share / 8 * 5 }
+
+// SealedLimitWithin is that for so much of a blind holder's disk. It needs room for two bases, and for the log between them.
+func SealedLimitWithin(bytes int64) int64 { return LimitWithin(bytes) / 2 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
@@ -74,6 +75,9 @@ func Membership(view *view.View, key ident.Key) *api.Membership {
 	membership := &api.Membership{Body: view.Body.String(), Offers: []string{}, Held: view.Held}
 	if !view.Ancestor.IsZero() {
 		membership.Ancestor = view.Ancestor.String()
+	}
+	if r := view.Recovery; r != nil && r.Until != 0 {
+		membership.SavedUntil = time.Unix(0, r.Until).UTC()
 	}
 	if member := view.MemberByKey(key); member != nil {
 		membership.Name, membership.Offers = member.Name, append(membership.Offers, member.Offers...)

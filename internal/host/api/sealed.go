@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 )
@@ -20,7 +22,18 @@ func (s *Server) writeSealed(r *Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer image.Close()
+	if image == nil {
+		image, err = bodies[0].ShelvedCopy(r.Context())
+	}
+	if err == nil {
+		defer image.Close()
+		err = image.Each(func(_, _ []byte) bool { return r.Context().Err() == nil }) // No reason can be given once the file has begun.
+	}
+	if errors.Is(err, replica.ErrNoCopy) {
+		return nil, api.Errorf(body.Rejected, "this host has no sealed copy of the Body")
+	} else if err != nil {
+		return nil, api.Errorf(body.Rejected, "this host cannot read its sealed copy of the Body: %v", err)
+	}
 	setType(r.Writer, "application/octet-stream")
 	if backup.Write(pacedWriter{r.Writer, requestTimeout}, image) != nil {
 		panic(http.ErrAbortHandler) // The caller must not take what it has for a whole file.

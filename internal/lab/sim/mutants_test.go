@@ -71,9 +71,10 @@ var mutants = []struct {
 		"saved = saved && l.majorityHas(", "saved = saved || l.majorityHas("}}},
 	{"a blind holder counts before it has a blob", sealedStory, []edit{{"depot/supply.go", "if f.whole {\n\t\t\tnumbers", "if true {\n\t\t\tnumbers"}}},
 	{"a blind holder drops blobs that are in use", sealedStory, []edit{
-		{"depot/supply.go", "f.unusedAt == 0 && !saved.KeepsBlob(f.id)", "f.unusedAt == 0"},
-		{"depot/supply.go", "f := s.unused[0]; saved.KeepsBlob(f.id)", "f := s.unused[0]; false"},
+		{"depot/supply.go", "return f.sought || saved.KeepsBlob(f.id)", "return false"},
 	}},
+	{"a blind holder drops a state before it has a later one", RestoreStory, []edit{{"depot/supply.go", "s.outdated[0].unusedAt <= s.wholeAt", "true"}}},
+	{"a base goes ahead of its blobs", RestoreStory, []edit{{"replica/upload.go", "r.Owner.Reaches(s.to) && r.NextBase() == nil", "r.Owner.Reaches(s.to)"}}},
 	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},
 	{"holders leave without their blobs", heirsStory, []edit{
 		{"holders/handover.go", "done := !r.UsesBlobs ||", "done := true ||"},

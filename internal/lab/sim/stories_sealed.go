@@ -174,9 +174,12 @@ func (w *world) sealedHeirs() {
 	if w.oneIn(2) { // A third at home takes its seat.
 		w.join(home[0].offers, func() {})
 		w.settle()
-		w.await("the blind holder's blobs to go", settleLimit, func() bool { return len(remote.drive.blobs) == 0 })
+		if slices.Contains(w.holders(), remote) || len(remote.drive.blobs) == 0 {
+			w.fail("the blind holder has kept its seat, or given up its blobs")
+		}
 	}
 	read()
 	bulk.drain()
 	w.awaitCollection()
+	w.await("the blind holder's blobs to go", 3*settleLimit, func() bool { return remote.drive.blobBytes() < bulkBytes })
 }

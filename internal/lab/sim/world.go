@@ -176,6 +176,9 @@ func Run(config Config) Result {
 	if config.Story == OrderStory {
 		return runOrder(config)
 	}
+	if config.Story == RestoreStory {
+		return runRestores(config)
+	}
 	return runStory(config, (*world).chooseStory)
 }
 

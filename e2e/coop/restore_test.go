@@ -1,0 +1,122 @@
+package coop
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// burn destroys a home of pair, once the co-op has the numbers 1 to 4.
+func burn(server, pi *Device) {
+	server.T.Helper()
+	server.Await("a margin", Whole)
+	pi.Kill()
+	server.AwaitAway("pi")
+	SendNumbers(server.T, server.Dir, 4, 4)
+	server.Kill()
+}
+
+func (o *office) requireRestore(body, key string) {
+	o.T.Helper()
+	file, heir := filepath.Join(o.T.TempDir(), "sealed"), Mains(o.T, "heir")
+	Succeed(o.T, "backup", file, "--body", body, "--dir", o.Dir)
+	Expect(o.T, 0, "It has what was saved until", "", recovering(heir, file, "--identity", key)...)
+	ReceiveSums(o.T, heir.Run().Dir, 1, 4)
+}
+
+func bodyOf(d *Device) string { return Fetch[bodyline.Status](d.T, "status", "--dir", d.Dir).Body }
+
+// See journal/bugs/moved-disk-gives-no-sealed-copy.md.
+func TestACopyOfTheCoopsFolderGivesTheSealedCopy(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server, pi := pair(t)
+	key, body := o.enrol("maple", server), bodyOf(server)
+	burn(server, pi)
+	o.Host.Stop()
+	data := filepath.Join(o.Dir, "data")
+	Must(t, os.Rename(data, data+".old"))
+	Must(t, os.CopyFS(data, os.DirFS(data+".old")))
+	o.Reboot()
+	o.requireRestore(body, key)
+}
+
+// flipBase changes one bit in the stopped co-op's largest file of state.
+func (o *office) flipBase() {
+	paths, err := filepath.Glob(filepath.Join(o.Dir, "data/current/state/*.blob"))
+	Must(o.T, err)
+	var largest string
+	var contents []byte
+	for _, path := range paths {
+		if data := []byte(Read(o.T, path)); len(data) > len(contents) {
+			largest, contents = path, data
+		}
+	}
+	contents[len(bytes.TrimRight(contents, "\x00"))/2] ^= 4
+	Must(o.T, os.WriteFile(largest, contents, 0o600))
+}
+
+// See journal/bugs/sealed-copy-rots-unseen.md and one-flip-hides-every-home.md.
+func TestTheCoopMendsOneHomesDamageAndKeepsTheCopyOfAnotherThatIsGone(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server, pi := pair(t)
+	server.Deploy(keeping(t, ""))
+	var texts strings.Builder
+	for range 100 {
+		texts.WriteString(Noise(30_000))
+	}
+	sendText(server, texts.String())
+	key, body := o.enrol("elm", server), bodyOf(server)
+	server.Await("a margin", Whole)
+	gone, itsPi := pair(t)
+	goneKey, goneBody := o.enrol("oak", gone), bodyOf(gone)
+	burn(gone, itsPi)
+
+	o.Host.Stop()
+	o.flipBase()
+	o.Run()
+	Eventually(t, "the damage to be found", func() bool {
+		aside, _ := filepath.Glob(filepath.Join(o.Dir, "data/damaged-*"))
+		return len(aside) > 0
+	})
+	Eventually(t, "the refill", func() bool {
+		return Attempt(t, "", "backup", filepath.Join(t.TempDir(), "sealed"), "--body", body, "--dir", o.Dir).Status == 0
+	})
+	o.requireRestore(goneBody, goneKey)
+	burn(server, pi)
+	o.requireRestore(body, key)
+}
+
+// See journal/bugs/recover-ignores-the-sealed-copy.md.
+func TestRecoverNamesTheSealedCopyThatHasMore(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server, pi := pair(t)
+	o.enrol("maple", server)
+	body := bodyOf(server)
+	burn(server, pi)
+	remedy, recovery := "bodyline backup FILE --body "+body, []string{"recover", "--yes", "--dir", pi.Dir}
+	Expect(t, 1, remedy, "", recovery...)
+
+	pi.Reboot()
+	Eventually(t, "the survivors to compare their logs", func() bool {
+		pi.Await("the co-op", func(s bodyline.Status) bool { return len(s.Members) == 3 && s.Members[2].Up })
+		pi.Host.Stop()
+		r := Attempt(t, "", recovery...)
+		if r.Status != 1 || !strings.Contains(r.Stderr, remedy) {
+			t.Fatalf("recover gave %+v", r)
+		}
+		pi.Run()
+		return strings.Contains(r.Stderr, "has less than coop")
+	})
+	pi.Host.Stop()
+	Succeed(t, append(recovery, "--without", "coop")...)
+	ReceiveSums(t, pi.Run().Dir, 1, 3)
+}
