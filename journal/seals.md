@@ -34,7 +34,7 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 
 - The holder takes orders only in the newest term that it has saved, so an old leader cannot drop what a newer one has counted.
 - The leader counts the holder only for reservations that are saved, and drops only what its saved state has let go.
-- It first waits until the holder's log reaches that state, so the copy is whole as of where it ends.
+- It first waits until the holder's log reaches that state. For a program or a key of state that [was not enough](sealed-positions.md).
 
 ## The sealed copy
 

@@ -1,0 +1,46 @@
+# Sealed positions
+
+**The decision.** A blind holder always has the program and state of one position of the log, and keeps them until it has those of a later one. A restore applies the whole log, and gives each large key its last form that has arrived.
+
+## The problem
+
+Entries are small, and reach the holder long before their blobs do. The leader dropped a blob once the holder's log had passed its last use, and gave up sending one that had been replaced.
+So under a large state that kept changing, no position was ever whole, and the restore [deleted the state](bugs/sealed-copy-drops-large-state.md). During a large deploy it [gave nothing at all](bugs/sealed-copy-lacks-program.md).
+
+## The leader
+
+| Rule | Why |
+|---|---|
+| It picks a position as its *goal*, pins that one's blobs on its own disk, and sends them to the end. | Otherwise a state that changes faster than the uplink never arrives. |
+| A former program or key of state is dropped only once a later goal has been reached. | A new leader need not know which position was whole: it keeps all that is there until its own first goal. |
+| A base waits for the blobs of its own position, unless it is the first. | It replaces all earlier positions. |
+| Nothing is dropped while the program is missing. | The restore then ends before that deploy, and needs the values that waited there. |
+| A goal is given up if the present state lacks only some of the same blobs. | The holder may have no room for a state that the owner has since cleared. |
+
+A goal leaves out waiting values. Each stands alone, and is kept from when it arrives until the holder's log has consumed it. With them in the goal, a table would wait behind hours of a camera's pictures, and the leader would keep and send pictures that had long been read.
+
+**Cost.** A holder that is too far behind for the log counts again only once it has the large state and the program, and not just the base. The leader's disk keeps one goal's blobs past their use, and the holder's keeps the forms that arrive during one goal.
+
+## The restore
+
+All three options were argued, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| End at the last whole position | It is one true moment, but loses small values that the former restore kept, for as long as the blobs trail. |
+| Skip the steps that name missing blobs, and let the new Body compute them again | It would lose nothing. But an entry leaves out the values that its own steps [have consumed](spent-values.md), so those are not in the log. |
+| **Apply all, and take each large key back to its last form that is there** | Chosen. It never gives less than before, and `errors` says from when each such key may lack changes. |
+
+So a large key can be older than the rest of the Body. What its component took meanwhile is lost to it, even a value that had waited for long. The same holds for a waiting value that a component turned into a large one which has not arrived.
+A missing program cannot be treated so, since later records are numbered by it. The restore then makes a second pass that ends before the deploy, and counts what it leaves out.
+
+The copy's format is unchanged. `recover` reads the file once more, to learn its blobs' names before it applies the entries. It also says the time of the last record, for any backup.
+
+## Evidence
+
+`bodylab sim --story sealed-copy-restores` rewrites 160 KiB of state a second behind an uplink of 80, among large deploys, bases and killed hosts. About once a second it restores the holder's disk.
+Each restore must have the program, and pages that were really written, none older than in an earlier restore. At the end the copy must advance. It found three faults in our first design, in 17 of 300 seeds:
+
+- We kept only the goals' blobs. A form that had arrived between two goals was dropped, so the copy went back in time. The simpler rule above replaced those sets.
+- The leader's order to give up a blob could cross that blob's last piece. From version 7, such an order spares a file that is whole.
+- A blob that a restart had broken off [starved](bugs/resumed-blob-starves.md), which was an older bug.
