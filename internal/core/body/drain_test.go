@@ -221,3 +221,21 @@ func TestAPauseEndsSoonAfterItsBacklogIsWorkedOff(t *testing.T) {
 		t.Errorf("after 200 reads, only %d values have passed", outbox.Head)
 	}
 }
+
+// See journal/bugs/timer-passes-its-cancel.md.
+func TestADebounceWaitsForValuesThatAnUnreadOutputHoldsUp(t *testing.T) {
+	s := newSolo(t, strings.ReplaceAll(`input "in" { type = { n = int, load = string } }
+		map "bulk" {; from = in; to = { n = value.n, load = "`+strings.Repeat("x", 40_000)+`" }; needs = ["x"];}; output "unread" { from = bulk }
+		map "small" {; from = bulk; to = value.n;}; debounce "calm" {; from = small; for = "2s";}; output "out" { from = calm }`, ";", "\n"))
+	s.sendLoads(0, 100)
+	s.offer("x")
+	s.run(10 * time.Second)
+	if troubles := fmt.Sprint(s.member.Status().Troubles); !strings.Contains(troubles, "calm") {
+		t.Errorf("nothing says that the debounce waits: %s", troubles)
+	}
+	s.limit(1 << 30)
+	s.run(10 * time.Second)
+	if calm := s.member.local.Saved().Traffic()["calm"]; calm.In != 100 || calm.Out != 1 {
+		t.Errorf("the debounce made %d values of %d, not 1 of 100", calm.Out, calm.In)
+	}
+}

@@ -23,7 +23,7 @@ type Source struct {
 	Host        view.Host
 	// Held lists the components that take no values, in order.
 	Held []int
-	// Lasting lists those of them that only timers on the way to a comparison wait for.
+	// Lasting lists those of them that a plain delay's timers do not wait for.
 	Lasting []int
 	// Now is the Body's time.
 	Now int64

@@ -72,7 +72,7 @@ func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c 
 	inQuestion := func(c int) bool {
 		return paused[c] && !grounded[c] && stops.IsPlaced(c) && !slices.Contains(stopped, c)
 	}
-	// A state's timers may empty it. A lasting pause holds up only those on the way to a comparison.
+	// A state's timers may empty it. A lasting pause holds up a plain delay's only on the way to a comparison.
 	if waits.Timers = nil; slices.ContainsFunc(piles, func(p pile) bool { return p.edge == graph.None }) {
 		stops.Lasting = stops.Paused
 		waits.Timers = stops.Find(r.speculative).Timers

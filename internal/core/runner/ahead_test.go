@@ -13,9 +13,13 @@ import (
 const doorRoundADelay = `input "door" { type = int }; map "far" {; from = door; to = value;};
 	sequence "it" {; from = far; key = value; steps = [{ emit = -value }, { wait = "10s", emit = value * 100 }];};`
 
+// doorRoundAPlainDelay gives the same, by timers that go on in a lasting pause.
+const doorRoundAPlainDelay = `input "door" { type = int }; map "far" {; from = door; to = value * 100;}; delay "it" {; from = far; for = "10s";};
+	map "less" {; from = far; to = -floor(value / 100);};`
+
 func TestAPathKeepsItsPlaceBehindATimerInALastingPause(t *testing.T) {
 	t.Parallel()
-	o := newOwner(t, doorRoundADelay+`merge "both" { from = [door, it] }; map "twice" {; from = door; to = value * 11;};
+	o := newOwner(t, doorRoundAPlainDelay+`merge "both" { from = [door, less, it] }; map "twice" {; from = door; to = value * 11;};
 		map "a" {; from = twice; to = value;}; map "b" {; from = a; to = value;}; map "c" {; from = b; to = value;}; output "panel" { from = [both, c] }`)
 	o.lasting = true
 	o.tellLater("door", "1")
@@ -139,8 +143,8 @@ func TestAClockThatReturnsSplitsNoTurnAtAJoin(t *testing.T) {
 
 func TestAClockThatReturnsSplitsNoTurnThatATimerHasGoneAheadOf(t *testing.T) {
 	t.Parallel()
-	o := newOwner(t, doorRoundADelay+`interval "clock" { every = "5s" }; map "tick" {; from = clock; to = 7;};
-		merge "join" {; from = [it, tick]; if_stuck = "wait";}; map "a" {; from = door; to = value * 11;};
+	o := newOwner(t, doorRoundAPlainDelay+`interval "clock" { every = "5s" }; map "tick" {; from = clock; to = 7;};
+		merge "join" {; from = [less, it, tick]; if_stuck = "wait";}; map "a" {; from = door; to = value * 11;};
 		map "b" {; from = a; to = value;}; map "c" {; from = b; to = value;}; map "d" {; from = c; to = value;}; output "panel" { from = [join, d, tick] }`)
 	o.lasting = true
 	o.tellLater("door", "1")

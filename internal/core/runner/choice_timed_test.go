@@ -121,3 +121,25 @@ func TestNothingPassesInALastingPauseOnItsWayThroughTimersToAGate(t *testing.T) 
 	o.live(o.now + int64(time.Minute))
 	o.shows("out", "3")
 }
+
+// See journal/bugs/timer-passes-its-cancel.md.
+func TestNoTimerPassesAValueThatWouldMoveItInALastingPause(t *testing.T) {
+	t.Parallel()
+	for block, want := range map[string]string{
+		`debounce "it" {; from = far; for = "2s";}`:                                                        "2",
+		`sequence "it" {; from = far; steps = [{ emit = value }, { wait = "2s", emit = -value }];}`:        "1 2 -2",
+		`window "all" {; from = far; for = "2s";}; map "it" {; from = all; to = length(value);}`:           "2",
+		`held "long" {; from = far; when = value == 1; for = "2s";}; map "it" {; from = long; to = "on";}`: "",
+	} {
+		o := newOwner(t, `input "in" { type = int }; map "far" {; from = in; to = value;}; output "out" { from = it };`+block)
+		o.lasting = true
+		o.tellLater("in", "1")
+		o.sleep("far")
+		o.tellLater("in", "2")
+		o.live(o.now + int64(time.Minute))
+		o.pause()
+		if o.live(o.now + int64(time.Minute)); o.printed("out") != want {
+			t.Errorf("%s gave %s, not %s", block, o.printed("out"), want)
+		}
+	}
+}

@@ -44,17 +44,17 @@ func TestTimersThatGoAheadTogetherShareNoTurnAfterAPlan(t *testing.T) {
 func TestATimerThatReturnsGoesAheadBehindThoseThatPassedIt(t *testing.T) {
 	t.Parallel()
 	o := newOwner(t, `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};
-		sequence "near" {; from = far; key = value; steps = [{ emit = -value }, { wait = "20s", emit = 0 }];}; output "out" { from = [far, near] }`)
+		delay "near" {; from = far; for = "20s";}; map "less" {; from = near; to = -value;}; output "out" { from = [far, less] }`)
 	o.lasting = true
 	o.tellLater("door", "1")
 	o.tellLater("door", "2")
-	door, far := o.positions([]string{"door"})[0], o.positions([]string{"far"})[0]
-	o.pause(door, far)
+	o.without("door")
+	o.pause(o.positions([]string{"far"})...)
 	o.tellLater("door", "3")
 	o.live(o.now + int64(25*time.Second))
-	o.pause(door)
+	o.pause()
 	o.live(o.now + int64(time.Second))
-	o.shows("out", "1 -1 2 -2 0 0 10 -10 20 -20")
+	o.shows("out", "1 2 -1 -2 10 20")
 }
 
 func TestTheValuesOfADelayThatWasPassedKeepTheirAges(t *testing.T) {
@@ -128,14 +128,16 @@ func TestTimersThatGoAheadKeepTheirPathsInOrderBesideAJoinThatWaits(t *testing.T
 func TestATimerThatReturnsFollowsOneWhoseStepIsStillOnItsWay(t *testing.T) {
 	t.Parallel()
 	o := newOwner(t, `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};
-		sequence "near" {; from = far; key = value; steps = [{ emit = -value }, { wait = "20s", emit = 0 }];}; output "out" { from = [far, near] }`)
+		delay "near" {; from = far; for = "20s";}; map "less" {; from = near; to = -value;}; output "out" { from = [far, less] }`)
 	o.lasting = true
 	o.move(2, []string{"near"})
 	start := o.now
 	o.tellLater("door", "1")
 	o.tellLater("door", "2")
-	door, far := o.positions([]string{"door"})[0], o.positions([]string{"far"})[0]
-	o.pause(door, far)
+	placement := slices.Clone(o.saved.View.Plan.Placement)
+	placement[o.positions([]string{"door"})[0]] = 0
+	o.place(placement...)
+	o.pause(o.positions([]string{"far"})...)
 	o.tellLater("door", "3")
 	o.live(start + int64(19*time.Second))
 	sites := o.sites
@@ -147,11 +149,11 @@ func TestATimerThatReturnsFollowsOneWhoseStepIsStillOnItsWay(t *testing.T) {
 		}
 		pass(&near.up, len(near.up))
 	}
-	o.pause(door)
+	o.pause()
 	o.live(o.now + int64(time.Second))
 	o.sites, o.frozen = sites, false
 	o.live(o.now + int64(time.Second))
-	o.shows("out", "1 -1 2 -2 0 0 10 -10 20 -20")
+	o.shows("out", "1 2 -1 -2 10 20")
 }
 
 func TestATimerKeepsItsPlaceThoughAnUnrelatedPauseEnds(t *testing.T) {

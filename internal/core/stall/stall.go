@@ -283,11 +283,11 @@ func (f *search) shareASource(a, b int) bool {
 }
 
 // holdTimers has a component's timers wait for the earliest of what is stuck, which may move or cancel them. They go on if
-// the component has other sources to serve, or if the pause is lasting, since they may be what makes room or turns a heater off.
-// On the way to a comparison only those of a delay do, which nothing can cancel, and only in such a pause.
+// the component has other sources to serve and leads to no comparison. Those of a plain delay, which nothing can cancel,
+// also do in a lasting pause, since they may be what makes room. See journal/bugs/timer-passes-its-cancel.md.
 func (f *search) holdTimers(c int, all []stuck) {
 	spec := &f.Graph.Components[c]
-	insists := f.ways[c] != shape.NoFunnel && (!spec.Delays || spec.Steered)
+	insists := !spec.Delays || spec.Steered
 	first := slices.IndexFunc(all, func(s stuck) bool {
 		return (insists || !f.lasts(s)) && (waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})

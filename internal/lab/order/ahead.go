@@ -103,11 +103,10 @@ func (j *Judge) maySkip(timer *call, stopped int) bool {
 	return !p.judged && len(p.sources) > 1
 }
 
-// passesPause reports whether a pause is lasting, and a timer one that may then make room: a delay's, or one that leads to no comparison.
+// passesPause reports whether a pause is lasting, and a timer one that may then make room: a plain delay's, which no value can cancel.
 func (j *Judge) passesPause(timer *call, stopped int) bool {
 	described := &j.graph.Components[timer.component]
-	isFree := !j.parts[timer.component].judged && described.IfStuck != shape.Wait || described.Kind == "delay" && !described.Steered
-	return isFree && j.Lasting[Pause{timer.epoch, stopped}]
+	return described.Kind == "delay" && !described.Steered && j.Lasting[Pause{timer.epoch, stopped}]
 }
 
 // checkSkip holds a timer that went ahead to the rules on waiting, as any other, once its component takes what it has passed.
