@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/keepsake"
 	"github.com/hearthnet/bodyline/internal/core/keytable"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // Work of unknown length never runs on the loop, which also serves Raft and other Bodies. A unit
@@ -173,10 +174,10 @@ func (u *unit) planErrand() *errand {
 		e.count = len(e.alarms)
 		return e
 	}
-	if t := u.timerBeforeValues(); t != nil {
-		e.soonest = t.order
-	}
 	in := next.inlet
+	if len(u.pending) > 0 && !u.live && !stall.InFuture(in.head.Now, u.runner.now) || u.timerBeforeValues() != nil {
+		e.soonest = u.pending[0].order
+	}
 	e.inlet, e.input, e.from, e.values, e.origins = in, in.input, in.window.valueType, in.window.after(in.cursor), in.origins(next.limit)
 	e.firstSeq = in.cursor + 1
 	e.origins.last, e.origins.forks = min(in.end(), in.cursor+errandCalls), nil

@@ -219,6 +219,22 @@ func TestAValueDoesNotOvertakeAnOverdueTimer(t *testing.T) {
 	w.expect("out", "1")
 }
 
+// See journal/bugs/two-seeds-out-of-order.md.
+func TestAValueDoesNotOvertakeATimerOnAHostWhoseClockIsBehind(t *testing.T) {
+	const source = `input "in" { type = int }; %s "it" {; from = in; for = "1m"; }; map "less" {; from = it; to = -value;}; output "out" { from = [less, in] }`
+	for _, kind := range []string{"debounce", "delay"} {
+		for _, late := range []time.Duration{time.Microsecond, 100 * time.Millisecond} {
+			w := startWorld(t, fmt.Sprintf(source, kind))
+			w.sendAt(0, 1)
+			w.rest()
+			w.sendAt(time.Minute+late, 2)
+			w.now = trialStart + int64(time.Minute-time.Millisecond)
+			w.live(w.now + int64(time.Second))
+			w.expect("out", "1 -1 2")
+		}
+	}
+}
+
 func TestAValueFromTheFutureHoldsUpNothing(t *testing.T) {
 	w := startWorld(t, `input "in" { type = int }; map "twin" {; from = in; to = -value; }; debounce "it" {; from = [in, twin]; key = value; for = "1s"; };
 		output "out" { from = it }`)

@@ -243,7 +243,7 @@ func (u *unit) choose() (next choice, any bool) {
 		first.Now = stall.NowBefore(&first, &u.waiting[1].head, &r.Clock)
 	}
 	first.Now = max(first.Now, u.clock)
-	if t := u.timerBeforeValues(); t != nil && (next.inlet == nil && !u.isTimerParked() || next.inlet != nil && u.isOverdue(t.order, &first)) {
+	if t := u.timerAgainst(&first); t != nil && (next.inlet == nil && !u.isTimerParked() || next.inlet != nil && u.isOverdue(t.order, &first)) {
 		if t.firesAt > r.now {
 			return next, false
 		}

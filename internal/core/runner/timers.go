@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -120,6 +121,15 @@ func (u *unit) timerBeforeValues() *timer {
 		return nil
 	}
 	return u.pending[0]
+}
+
+// timerAgainst returns the timer that a value is held against. A value can be later than this host's clock, and must
+// then wait for a timer that was due before it. See journal/bugs/two-seeds-out-of-order.md.
+func (u *unit) timerAgainst(value *record.Origin) *timer {
+	if now := u.runner.now; value.Now > now && len(u.pending) > 0 && !u.live && !stall.InFuture(value.Now, now) {
+		return u.pending[0]
+	}
+	return u.timerBeforeValues()
 }
 
 func (u *unit) wakeUp(ctx component.Context, name string, due int64) error {

@@ -204,7 +204,7 @@ func (u *unit) drain(in *inlet, limit record.Origin, t *taking) {
 	rest, origins := t.read(in), in.origins(limit)
 	for origins.last = rest.end; t.share > 0 && r.inTurn(); {
 		origin, count := origins.peek()
-		if timer := u.timerBeforeValues(); count == 0 || timer != nil && u.isOverdue(timer.order, &origin) {
+		if timer := u.timerAgainst(&origin); count == 0 || timer != nil && u.isOverdue(timer.order, &origin) {
 			break
 		}
 		taken, bytes, share := 0, 0, t.share

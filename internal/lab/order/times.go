@@ -80,7 +80,11 @@ func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
 		return told.Now
 	}
 	if p.timed {
-		if timers := j.replay.Timers(c); len(timers) > 0 && timers[0].Due <= min(made.Now, told.Present) {
+		until := made.Now
+		if until > told.Present+stale { // It is from a clock that has since gone back.
+			until = told.Present
+		}
+		if timers := j.replay.Timers(c); len(timers) > 0 && timers[0].Due <= until {
 			j.failf(c, "takes a value that sees %v before its timer of %v", moment(made.Now), moment(timers[0].Due))
 		}
 	}
