@@ -75,6 +75,15 @@ func (j *Judge) ancestry(c *call) (calls []*call) {
 	return calls
 }
 
+// beginning returns the call at which an ancestry's value began, even if that is too far back to be listed. A busy delay sets each timer from the last.
+func (j *Judge) beginning(ancestry []*call) *call {
+	c := ancestry[len(ancestry)-1]
+	for c.cause != nil && (!j.closesLoop(c.component) || !c.rings) {
+		c = c.cause
+	}
+	return c
+}
+
 func (j *Judge) closesLoop(c int) bool {
 	return slices.ContainsFunc(j.graph.Components[c].From, func(link shape.Link) bool { return link.Component >= c })
 }
@@ -194,7 +203,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	case first.rings:
 		return "a value that was saved before a timer was due goes first"
-	case parted != nil && overtakenOnBoth(firsts[1:], laters[1:]):
+	case parted != nil && (overtakenOnBoth(firsts[1:], laters[1:]) || j.isForcedByAPass(first, laters)):
 		return ""
 	case parted != nil:
 		return "they are paths from one source"
@@ -262,6 +271,16 @@ func (j *Judge) mayChangePlaces(firsts, laters []*call) bool {
 	return false
 }
 
+// isForcedByAPass reports whether no order could have put a value before first. That is so if a value which was passed
+// follows first on its connection, and goes before this one by the order of a component that both have come through.
+func (j *Judge) isForcedByAPass(first *call, laters []*call) bool {
+	return j.hasGivenUp(first.source(), first.component) && slices.ContainsFunc(j.parts[first.component].calls[first.number+1:], func(between *call) bool {
+		ancestry := j.ancestry(between)[1:]
+		its, later := lastShared(ancestry, laters[1:])
+		return between.input == first.input && its != nil && its.number < later.number && slices.ContainsFunc(ancestry, func(c *call) bool { return c.passed })
+	})
+}
+
 // hasGivenUp reports whether a source reaches a component through such a join.
 func (j *Judge) hasGivenUp(source, c int) bool {
 	for join, p := range j.parts {
@@ -313,7 +332,7 @@ func (j *Judge) noteTurn(made *call) {
 
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
 func (j *Judge) isExempt(first *call, ancestry []*call) bool {
-	p, began := j.parts[first.component], ancestry[len(ancestry)-1].component
+	p, began := j.parts[first.component], j.beginning(ancestry).component
 	// Nothing waits for a clock or a loop that is stopped, or for a start value whose paths never meet.
 	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq && !j.graph.Bypass(began).Tied {
 		return slices.Contains(first.stopped, began)
