@@ -58,7 +58,7 @@ With the chosen rule, all 120 random programs with keyed `sequence`s emptied by 
 
 **Wrong guess.** At first the limits also spared what fed a state without timers, so an unread output grew to 20 MB.
 
-**What stays, by choice.** A timer that leads to no comparison still goes on in a lasting pause, as in earlier releases, so that a sleeping display cannot keep a heater on.
+**What stayed, by choice, until it was [fixed too](timer-passes-its-cancel.md).** A timer that led to no comparison still went on in a lasting pause, so that a sleeping display cannot keep a heater on.
 Its block can then give other values than in a Body with room. Of 300 random programs whose keyed `debounce`s hold more than the limit, 91 did. Among the first 50, 16 differed. None did once all timers waited and all that they waited for was let in, and 6 did with the chosen bound on that.
 
 **Tests.** `TestATimerPassesNoCancelInALastingPause`, `TestNothingPassesInALastingPauseOnItsWayThroughTimersToAGate` and `TestTimersInFrontOfAGateWaitForABacklogThatHasNoRoom` failed before.

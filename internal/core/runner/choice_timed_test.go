@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
@@ -142,4 +143,20 @@ func TestNoTimerPassesAValueThatWouldMoveItInALastingPause(t *testing.T) {
 			t.Errorf("%s gave %s, not %s", block, o.printed("out"), want)
 		}
 	}
+}
+
+func TestADelayPushesNoTimerPastAStuckValueInALastingPause(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has 1 ") {
+		return
+	}
+	o := newOwner(t, `input "in" { type = int }; map "far" {; from = in; to = value;}; delay "late" {; from = far; for = "10s";};
+		debounce "it" {; from = [far, late]; for = "2s";}; output "out" { from = it }`)
+	o.lasting = true
+	o.tellLater("in", "1")
+	o.sleep("far")
+	o.tellLater("in", "2")
+	o.live(o.now + int64(time.Minute))
+	o.pause()
+	o.live(o.now + int64(time.Minute))
+	o.shows("out", "2 2")
 }
