@@ -24,6 +24,8 @@ type Carry struct {
 	Numbering, Streams []int
 	// Edges go on from the same cursor. A new twin's start from those of its join.
 	Edges []int
+	// Queued is that of the deploy's record.
+	Queued []byte
 }
 
 func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
@@ -154,6 +156,7 @@ func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte
 	}
 	b.relieveRetyped(next, k)
 	next.FirstNames, next.Tokens = b.firstNamesAfter(k), b.tokensAfter(k)
+	k.Queued = deploy.Queued
 	b.reshape(k, program)
 	if g.HearsTroubles == nil {
 		b.Told = nil

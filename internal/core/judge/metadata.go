@@ -204,7 +204,14 @@ func ReadCommand(rec []byte) (command record.Command, text, program []byte, err 
 	default:
 		err = wire.ErrMalformed
 	}
-	return command, text, r.Rest(), err
+	if program = r.Rest(); err == nil && command.Deploy != nil {
+		end := len(program) - command.Deploy.QueuedBytes
+		if end < 0 || end > len(program) {
+			return command, text, nil, wire.ErrMalformed
+		}
+		program, command.Deploy.Queued = program[:end:end], program[end:]
+	}
+	return command, text, program, err
 }
 
 func (b *Metadata) applyCommand(term uint64, rec []byte) (record.Result, *record.Rejection) {
@@ -236,7 +243,8 @@ func (b *Metadata) Encode(command record.Command) []byte {
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {
 		// The program travels beside the record, so that the chain stays small.
 		program = deploy.StoredProgram()
-		command.Deploy = &record.Deploy{Hash: graph.ProgramHash(program), Discard: deploy.Discard, Edit: b.EditOf(deploy.Program)}
+		command.Deploy = &record.Deploy{Hash: graph.ProgramHash(program), Discard: deploy.Discard, Edit: b.EditOf(deploy.Program), QueuedBytes: len(deploy.Queued)}
+		program = slices.Concat(program, deploy.Queued)
 	}
 	if command.Settings != nil && !command.Settings.RelaySecret.IsZero() {
 		// So does the secret, since any watcher may read the chain.

@@ -86,14 +86,17 @@ func (l *Ledger) layoutsAfter(k *judge.Carry, c int) []handover.Layout {
 }
 
 // Unprimed returns what is still due of the last handover. A present value no longer acts where newer ones are queued.
-func (l *Ledger) Unprimed() handover.Plan {
+func (l *Ledger) Unprimed() handover.Plan { return l.unprimedAt(&l.Metadata) }
+
+// unprimedAt is Unprimed as of a Metadata with the same program.
+func (l *Ledger) unprimedAt(b *judge.Metadata) handover.Plan {
 	plan := l.Handover()
-	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return c >= len(l.Accounts) || !plan.Due(c, l.Accounts[c].Version) })
+	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return c >= len(b.Accounts) || !plan.Due(c, b.Accounts[c].Version) })
 	for c, part := range plan {
-		part.Advance(l.Accounts[c].Version)
+		part.Advance(b.Accounts[c].Version)
 		for i, prime := range part.Primes {
-			edge := l.Graph.Nodes[c].In + prime.Input
-			part.Primes[i].Acts = prime.Acts && l.Cursors[edge] == l.Flows[l.Graph.Edges[edge].Stream].Head
+			edge := b.Graph.Nodes[c].In + prime.Input
+			part.Primes[i].Acts = prime.Acts && !b.HasWaiting(edge)
 		}
 	}
 	return plan

@@ -12,7 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Stored values never change, and no verdict reads them. So a copy of a checkpoint may leave runs of them out, and its
+// Stored values never change, and applying a record of QueuedSince or later reads none. So a copy of a checkpoint may leave runs of them out, and its
 // receiver can apply the log before it has those. See journal/segments.md.
 //
 // While a Ledger LacksSegments, the caller reads no stream and makes no Inspection.

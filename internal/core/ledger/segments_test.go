@@ -149,3 +149,14 @@ func TestLostSegmentsAreCountedAndTheRestKeepTheirNumbers(t *testing.T) {
 		t.Errorf("the error is %v, and the reports are %q", f.Err(), reports)
 	}
 }
+
+// Release 78350ae1 could leave a disk with both segments and a deploy that reads them.
+func TestASalvagedDeployPassesOverTheValuesThatAreLacking(t *testing.T) {
+	h, f := missedBacklog(t)
+	var read []string
+	queues := queueReader{&f.Metadata, f.readQueued, maxQueuedValues, maxQueuedBytes}
+	if all := queues.each(f.Graph.Nodes[1].In, func(data []byte) { read = append(read, string(data)) }); !all || f.Err() != nil {
+		t.Fatalf("it has read all: %v, with the error %v", all, f.Err())
+	}
+	want(t, read, h.queued[1][495:]...)
+}

@@ -21,6 +21,10 @@ type Deploy struct {
 	// Hash and Edit stand for Program in the chain. The ledger fills them in.
 	Hash ident.Hash  `json:"hash,omitzero"`
 	Edit *shape.Edit `json:"edit,omitempty"`
+	// Queued says which keys the values are of that wait at the deploy, so that no replica has to read those. The leader
+	// fills it in. It travels beside the record and after the program, and QueuedBytes is its size. No verdict reads it.
+	Queued      []byte `json:"-"`
+	QueuedBytes int    `json:"queued_bytes,omitempty" since:"7"`
 
 	// stored is the StoredProgram, once it is Encoded.
 	stored []byte
