@@ -1,6 +1,8 @@
 package holders
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +15,11 @@ import (
 // returnToABacklog has a holder come back, over a slow link, to 20 MB of unread values while another is off.
 // The Body has then saved one more value, and the holder is still without most of the rest.
 func returnToABacklog(t *testing.T) (leader, off, back *Device, values []string) {
+	return returnAfter(t, RelayProgram, func(*Device) {})
+}
+
+// returnAfter is returnToABacklog for a longer program, and more that the holder misses.
+func returnAfter(t *testing.T, program string, missed func(leader *Device)) (leader, off, back *Device, values []string) {
 	testkit.Long(t)
 	if testkit.Short() {
 		t.Skip("20 MB take 20 s under the race detector")
@@ -22,7 +29,7 @@ func returnToABacklog(t *testing.T) (leader, off, back *Device, values []string)
 	off, back = NewDevice(t, "off").Join(leader, "storage"), LabDevice(t, "back", 0)
 	back.Join(leader, "storage")
 	leader.HeldBy("a", "off", "back")
-	leader.Deploy(RelayProgram)
+	leader.Deploy(program)
 	for range 600 {
 		values = append(values, strings.TrimSpace(Noise(35_000)))
 	}
@@ -31,6 +38,7 @@ func returnToABacklog(t *testing.T) (leader, off, back *Device, values []string)
 	if leader.Await("a leader", HasMajority).Leader == "off" {
 		leader, off = off, leader
 	}
+	missed(leader)
 	leader.Send("in", values[10:]...)
 	off.Kill()
 	back.Impose("link", "100ms")
@@ -85,5 +93,74 @@ func TestRecoverGivesUpNoWaitingValueThatAnotherSurvivorMayHave(t *testing.T) {
 	back.Send("in", `"later"`)
 	for got := ""; got != "\"later\"\n"; {
 		got = back.Do("recv", "out", "--count", "1")
+	}
+}
+
+// deployWhileFetching adds a reader behind a queue of keyed values, of which the holder that is back lacks most.
+func deployWhileFetching(t *testing.T) (leader, off, back *Device) {
+	const program = RelayProgram + `
+		input "rooms" { type = { room = string, text = string } }
+		changed "news" {
+		  from = rooms
+		  key  = value.room
+		}
+		map "shown" {
+		  from  = news
+		  to    = value
+		  needs = ["display"]
+		}
+		output "wall" { from = shown }
+		`
+	leader, off, back, _ = returnAfter(t, program, func(leader *Device) {
+		var values []string
+		for i := range 60 {
+			values = append(values, fmt.Sprintf(`{"room": "%d", "text": %s}`, i%2, strings.TrimSpace(Noise(35_000))))
+		}
+		leader.Send("rooms", values...)
+	})
+	leader.Deploy(program + `output "also" { from = shown }`)
+	leader.Send("in", `"after"`)
+	return leader, off, back
+}
+
+func TestADeployLeavesAHolderThatIsStillFetchingSound(t *testing.T) {
+	leader, _, back := deployWhileFetching(t)
+	back.Impose("link", "0s")
+	back.Await("all values", func(s bodyline.Status) bool { return s.Majority && s.Fetching == 0 })
+	leader.Do("offer", "--add", "display")
+	leader.Send("rooms", `{"room": "0", "text": "last"}`)
+	// Both keys are among the values that wait, so neither comes again as a present value.
+	if lines := strings.Split(strings.TrimSpace(back.Do("recv", "also", "--count", "61")), "\n"); !strings.Contains(lines[60], "last") {
+		t.Errorf("the 61st value is %.50s", lines[60])
+	}
+}
+
+func TestAHolderThatWasStillFetchingAtADeployCanBeRecovered(t *testing.T) {
+	leader, _, back := deployWhileFetching(t)
+	KillTogether(leader, back)
+	back.Do("recover", "--yes", "--without", "a,off")
+}
+
+// One survivor has been moved, and the other may have rebooted. Only together do they have every value.
+func TestSurvivorsThatCannotVoteStillExchangeTheirBacklog(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
+			leader, off, back, values := returnToABacklog(t)
+			KillTogether(leader, back)
+			moved := filepath.Join(t.TempDir(), "moved")
+			Must(t, os.CopyFS(moved, os.DirFS(off.Dir)))
+			Must(t, os.RemoveAll(off.Dir))
+			Must(t, os.Rename(moved, off.Dir))
+			if back.Impose("link", "0s"); rebooted {
+				back.OnBoard("")
+			}
+			off.Run()
+			back.Run().Await("all values", func(s bodyline.Status) bool { return len(s.Members) > 0 && !s.Majority && s.Fetching == 0 })
+			back.Host.Stop()
+			back.Do("recover", "--yes")
+			off.Kill()
+			back.Run().Do("release", "--yes")
+			requireValues(t, back, "601", values)
+		})
 	}
 }

@@ -213,6 +213,7 @@ func (b *Body) live(m *mount) error {
 	<-l.done
 	// The next Member must not find its predecessor still writing.
 	l.background.Wait()
+	b.host.budget.promises.set(b.share, 0)
 	return errors.Join(*l.cause.Load(), m.disown(b.share, *l.cause.Load()))
 }
 

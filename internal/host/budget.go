@@ -42,7 +42,8 @@ const (
 
 // budget is the memory that a host shares among its Bodies.
 type budget struct {
-	bytes int64
+	promises promises
+	bytes    int64
 	// later is the allowance of a later Body, unless the operator has set one.
 	later int64
 	small bool

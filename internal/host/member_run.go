@@ -169,7 +169,9 @@ func (l *MemberRun) open() {
 		SetsAside: true,
 		Load:      func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}
-	config.Storage, config.NoStorage = l.mount.share(l.body.share)
+	if config.Storage, config.NoStorage = l.mount.share(l.body.share); config.Storage != nil {
+		config.Storage.Promise = func(bytes int64) int64 { return l.body.host.budget.promises.set(l.body.share, bytes) }
+	}
 	member, err := body.New(config, env)
 	if err != nil {
 		env.Restart(err)

@@ -107,8 +107,11 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		m.peers.TakeProbe(p, kind, in.Uint())
 		return
 	case kind == msg.KindReplica && p.ReplicaID == 0:
-		in.Uint()
-		p.MissedPage = p.MissedPage || replica.IsPage(in.Rest())
+		from, content := in.Uint(), in.Rest()
+		p.MissedPage = p.MissedPage || replica.IsPage(content)
+		if replica.IsForSegments(content) && boot == p.Boot && m.local.Active() && m.local.Replica != nil && m.supplier(from) == p {
+			m.local.Replica.Receive(from, content)
+		}
 		return
 	case !p.Greeted || boot != p.Boot || p.Diverges:
 		return

@@ -20,6 +20,9 @@ type Storage struct {
 	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
 	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared. See NextReboot.
 	Reboot uint64
+	// Promise says how many bytes this replica has yet to fetch, and returns the sum of what the disk's other replicas have said.
+	// It is nil for a disk that has no others.
+	Promise func(bytes int64) (others int64)
 }
 
 // NextReboot redraws a Storage's Reboot. Its low half counts the draws at which the log had a torn end,

@@ -97,6 +97,7 @@ func (s *seat) Go(work, then func())                           { s.events = appe
 func (s *seat) Post(f func())                                  { s.events = append(s.events, f) }
 func (*seat) Strain() Strain                                   { return Strain{} }
 func (*seat) Reaches(uint64) bool                              { return true }
+func (*seat) Supplies(uint64) bool                             { return true }
 func (*seat) Message(int) []byte                               { return nil }
 func (*seat) Applied(uint64, record.Result, *record.Rejection) {}
 func (*seat) Trim(uint64)                                      {}

@@ -110,7 +110,7 @@ func (r *Replica) work() {
 
 func (r *Replica) abandonCheckpoints() {
 	r.era++
-	r.segmentFetcher = segmentFetcher{asks: r.asks}
+	r.segmentFetcher = segmentFetcher{asks: r.asks, promised: r.promised}
 	r.waiters, r.served = append(r.served, r.waiters...), nil
 	r.checkpointing, r.checkpointDue, r.jobs, r.staggered = false, 0, nil, false
 }

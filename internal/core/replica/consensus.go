@@ -76,7 +76,7 @@ func (r *Replica) Start() {
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: uint64(r.AppendBytes), MaxInflightMsgs: 1024, MaxInflightBytes: inflightBytes, MaxCommittedSizePerReady: 16 << 20,
 	})
-	r.node = node
+	r.node, r.aside = node, aside{}
 	r.fail(err)
 }
 

@@ -63,6 +63,7 @@ func newSnapshotRig(t *testing.T, seed uint64) *snapshotRig {
 func (c *snapshotRig) Now() time.Duration   { return c.now }
 func (*snapshotRig) Strain() Strain         { return Strain{} }
 func (*snapshotRig) Reaches(uint64) bool    { return true }
+func (*snapshotRig) Supplies(uint64) bool   { return true }
 func (*snapshotRig) Message(int) []byte     { return nil }
 func (c *snapshotRig) Go(work, then func()) { c.events = append(c.events, work, then) }
 

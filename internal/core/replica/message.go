@@ -113,7 +113,7 @@ func readMessage(from uint64, in *wire.Reader) *pb.Message {
 
 // Receive takes a message from the replica with an id.
 func (r *Replica) Receive(from uint64, data []byte) {
-	if r.node == nil || r.Err() != nil {
+	if r.node == nil && (r.Blind() || !IsForSegments(data)) || r.Err() != nil {
 		return
 	}
 	defer r.guard()

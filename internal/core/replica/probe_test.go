@@ -20,6 +20,7 @@ type scales struct {
 }
 
 func (*scales) Reaches(uint64) bool                       { return true }
+func (*scales) Supplies(uint64) bool                      { return true }
 func (*scales) Message(int) []byte                        { return nil }
 func (s *scales) SendTo(_ uint64, message []byte, _ bool) { s.bytes = len(message) }
 

@@ -25,6 +25,7 @@ func (*slowDisk) Now() time.Duration                      { return time.Second }
 func (*slowDisk) Post(f func())                           { f() }
 func (*slowDisk) Strain() (none Strain)                   { return none }
 func (*slowDisk) Reaches(uint64) bool                     { return true }
+func (*slowDisk) Supplies(uint64) bool                    { return true }
 func (*slowDisk) Message(int) []byte                      { return nil }
 
 func (d *slowDisk) SendTo(_ uint64, message []byte, _ bool) {

@@ -31,6 +31,8 @@ type Owner interface {
 	Strain() Strain
 	// Reaches reports whether the member that has this replica takes Raft messages at present.
 	Reaches(replicaID uint64) bool
+	// Supplies reports whether it can be asked for segments, which it can even if it is out of Raft.
+	Supplies(replicaID uint64) bool
 	// Message returns a buffer that starts a message to another replica, and SendTo sends it.
 	Message(size int) []byte
 	SendTo(replicaID uint64, message []byte, bulk bool)

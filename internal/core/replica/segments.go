@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/flight"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -14,6 +15,8 @@ import (
 // A replica that lacks segments asks one other at a time for them. That needs no leader, since it may have the only log
 // that can win, and may not lead until it is whole. Asks and answers both say what is committed: the other may have yet to apply
 // the values, or may have applied the entry that lets them go.
+//
+// Neither has to take part in Raft. Survivors that have rebooted or been moved may never do so again, and a recovery needs all that they have.
 
 const (
 	// An ask is given up after firstPatience, which doubles up to replayPatience, or after twice what the last took.
@@ -36,6 +39,9 @@ type segmentFetcher struct {
 	// sourcesTerm is the earliest in which a source has been seen to stand.
 	sourcesTerm uint64
 	filling     bool
+	// promised is the last that promise was given.
+	promised int64
+	aside    aside
 }
 
 // LacksSegments reports whether the replica is no copy of some waiting values, though it has acknowledged later entries.
@@ -50,22 +56,35 @@ func (r *Replica) fetchUnits() int {
 
 func (r *Replica) fetchBytes() int { return r.fetchUnits() * max(r.ChunkBytes/chunkUnits, 1) }
 
+// promise tells the disk's other replicas how much this one has yet to fetch, and returns the room that all their fetches need.
+func (r *Replica) promise(bytes int64) (all int64) {
+	if r.promised = bytes; r.Storage.Promise != nil {
+		bytes += r.Storage.Promise(bytes)
+	}
+	return r.scaled(bytes)
+}
+
 func (r *Replica) pollSegments(now time.Duration) (next time.Duration) {
-	if r.node == nil || !r.LacksSegments() || r.installing || r.filling {
+	if r.promised != 0 && !r.LacksSegments() && !r.receiving() {
+		r.promise(0)
+	}
+	if !r.LacksSegments() || r.installing || r.filling {
 		return never
 	}
-	if now < r.fetchDue && (!r.awaited || r.Owner.Reaches(r.source)) {
+	if now < r.fetchDue && (!r.awaited || r.Owner.Supplies(r.source)) {
 		return r.fetchDue
 	}
 	if r.awaited {
 		r.awaited, r.supplies, r.askWindow = false, false, flight.Window{}
 		r.askPatience = min(2*max(r.askPatience, firstPatience), replayPatience)
 	}
-	if !r.fits(2 * r.fetchBytes()) {
-		return now + crampedDelay
-	}
 	if !r.chooseSource() || !r.mayFetch() {
 		return never
+	}
+	// The headroom is for all Bodies to go on with, so only fetches that can end may use any of it.
+	if all := r.promise(r.ledger.LackedBytes()); r.room.short() && !credit.Fits(all, r.room.free) || !r.fits(2*r.fetchBytes()) {
+		r.fetchDue = now + crampedDelay
+		return r.fetchDue
 	}
 	r.asks, r.awaited, r.askedAt, r.fetchDue = r.asks+1, true, now, now+max(r.askPatience, firstPatience)
 	since := r.ledger.Term
@@ -84,12 +103,12 @@ func (r *Replica) pollSegments(now time.Duration) (next time.Duration) {
 
 // chooseSource goes round the replicas in reach, and reports whether there is any.
 func (r *Replica) chooseSource() bool {
-	if r.supplies && r.Owner.Reaches(r.source) {
+	if r.supplies && r.Owner.Supplies(r.source) {
 		return true
 	}
 	holders := r.ledger.View.Holders
 	others := slices.DeleteFunc(slices.Concat(holders.Voters, holders.Outgoing, holders.Learners), func(replicaID uint64) bool {
-		return replicaID == r.meta.replicaID || !r.Owner.Reaches(replicaID)
+		return replicaID == r.meta.replicaID || !r.Owner.Supplies(replicaID)
 	})
 	if len(others) == 0 {
 		return false
@@ -103,25 +122,48 @@ func (r *Replica) chooseSource() bool {
 // supplySegments answers an ask with as much as this replica has, up to the size that it names.
 func (r *Replica) supplySegments(to uint64, in *wire.Reader) {
 	boot, ask, room, term, terms := in.Uint(), in.Uint(), min(in.Small(), r.ChunkBytes), in.Uint(), ledger.ReadTerms(in)
+	var wants []ledger.Want
+	for in.More() {
+		wants = append(wants, ledger.ReadWant(in))
+	}
 	if in.Err() != nil {
 		return
 	}
 	r.learnCommitted(to, terms)
 	answer := wire.AppendUints(r.Owner.Message(256), kindSegments, boot, ask)
 	// A state that is in question is passed on to nobody.
-	if l := r.Ledger(); l != nil && (!r.held || r.leading == 0) {
-		answer = l.TermsSince(term).Append(wire.AppendUints(answer, uint64(r.sourcesOfCopy()), l.Term))
-		for in.More() && room > 0 {
-			want := ledger.ReadWant(in)
-			for _, chunk := range l.Supply(want, room) {
-				answer = append(chunk.AppendHeader(wire.AppendUints(answer, want.Flow)), chunk.Values...)
-				room -= chunk.Size()
-			}
+	if !r.held || r.leading == 0 {
+		l := r.Ledger()
+		supplied := appendSupplied(nil, l, wants, room)
+		if len(supplied) == 0 && r.node == nil {
+			l = r.readAside(terms)
+			supplied = appendSupplied(nil, l, wants, room)
+		}
+		if l != nil && l.Err() == nil {
+			answer = append(l.TermsSince(term).Append(wire.AppendUints(answer, uint64(r.sourcesOfCopy()), l.Term)), supplied...)
 		}
 	}
 	if r.Err() == nil {
 		r.Owner.SendTo(to, answer, true)
 	}
+}
+
+// appendSupplied adds about so many bytes of what is wanted from a ledger, which may be nil.
+func appendSupplied(dst []byte, l *ledger.Ledger, wants []ledger.Want, room int) []byte {
+	for ; l != nil && len(wants) > 0 && room > 0; wants = wants[1:] {
+		for _, chunk := range l.Supply(wants[0], room) {
+			dst = append(chunk.AppendHeader(wire.AppendUints(dst, wants[0].Flow)), chunk.Values...)
+			room -= chunk.Size()
+		}
+	}
+	return dst
+}
+
+// IsForSegments reports whether a message asks for segments, or answers that.
+func IsForSegments(message []byte) bool {
+	in := wire.NewReader(message)
+	kind := in.Uint()
+	return kind == kindAskSegments || kind == kindSegments
 }
 
 func (r *Replica) receiveSegments(from uint64, in *wire.Reader) {

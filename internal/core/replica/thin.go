@@ -27,10 +27,11 @@ const (
 )
 
 // mayThin reports whether copies of a state may be thin. A remote holder may be unable to supply segments.
+// Before QueuedSince, a replica needs them to apply a deploy.
 // The end of a joint state counts on what the new holders have said that they have.
 func mayThin(l *ledger.Ledger) bool {
 	_, remote := l.View.RemoteHolder()
-	return l.View.Version >= ledger.SegmentsSince && remote == 0 && len(l.View.Holders.Outgoing) == 0
+	return l.View.Version >= ledger.QueuedSince && remote == 0 && len(l.View.Holders.Outgoing) == 0
 }
 
 // worthThinning reports whether a thin snapshot may be smaller than so much missed log. Its follower's answer will show.
@@ -80,7 +81,7 @@ func (r *Replica) pollOffer() {
 	var own standing
 	if l != nil {
 		own.applied = l.Index
-		if l.Index >= committed && l.Term >= o.terms.Since && r.hasRoomForSegments(o.incoming) {
+		if l.Index >= committed && l.Term >= o.terms.Since && l.View.Version >= ledger.QueuedSince && r.hasRoomForSegments(o.incoming) {
 			own.heads, o.thinAt = l.Heads(), r.End()
 			if own.keeps = !l.LacksSegments() && r.Dissent().Index == 0; own.keeps {
 				o.kept = own.heads
@@ -91,9 +92,14 @@ func (r *Replica) pollOffer() {
 	r.survey(o.incoming, nil, nil, func(ok bool, held ...byte) { o.answer(ok, own.append(held)...) })
 }
 
-// hasRoomForSegments is false for a disk that they might not fit on, since its replica could then neither lead nor let another.
+// hasRoomForSegments is false for a disk that they might not fit on beside its headroom, since its replica could then neither lead nor let another.
+// Otherwise it has that room promised.
 func (r *Replica) hasRoomForSegments(in *incoming) bool {
-	return !r.room.short() && credit.Fits(r.scaled(in.total), r.room.free)
+	if credit.Fits(r.promise(in.total)+credit.Headroom/2, r.room.free) {
+		return true
+	}
+	r.promise(r.ledger.LackedBytes())
+	return false
 }
 
 // keepOwn adds to a complete snapshot the values that this replica has had, a chunk in each job, and reports whether it could.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -155,6 +156,43 @@ func TestNoChangeOfHoldersEndsWhileTooFewHaveTheSegments(t *testing.T) {
 		defer unchoke()
 		if w.wait(4 * time.Second); back.process.member.Status().LacksBytes == 0 || !w.newest.Needed().Votes(old) {
 			w.fail("the holders are %v, and the one that is back lacks %d bytes", w.newest.Holders, back.process.member.Status().LacksBytes)
+		}
+	})
+}
+
+// crampWhileFetching leaves a holder that has just come to count with little more than its headroom, and then replaces the leader with the third.
+func (w *world) crampWhileFetching(back, other *machine, on heal) (led func() bool, makeRoom, mend heal) {
+	otherOn, leader := w.kill(other), w.leader()
+	on()
+	w.requireSaveBeforeBacklog(back)
+	makeRoom, mend = w.leaveRoom(back, 200), all(back.unreliable(func() {}), w.kill(leader), w.reviewAll)
+	otherOn()
+	return func() bool { return other.process.member.Status().Majority && w.leader() != leader }, makeRoom, mend
+}
+
+func TestAFetchThatCannotEndLeavesTheHeadroomAndWaitsForRoom(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		led, makeRoom, mend := w.crampWhileFetching(back, other, on)
+		defer mend()
+		if w.watchFor(10*time.Second, func() bool { return back.free() < headroom/2 }) {
+			w.fail("the fetch has left %d bytes of a headroom of %d", back.free(), headroom)
+		}
+		makeRoom()
+		w.linkRate = 0
+		w.await("a leader", 10*time.Second, led)
+	})
+}
+
+// journal/bugs/fetches-fill-disk.md
+func TestAHolderWithNoRoomForItsBacklogLetsAnotherLead(t *testing.T) {
+	if known.Bug(t, "no leader") {
+		return
+	}
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		led, makeRoom, mend := w.crampWhileFetching(back, other, on)
+		defer all(makeRoom, mend)()
+		if !w.watchFor(20*time.Second, led) {
+			w.fail("two of three holders run, and have no leader")
 		}
 	})
 }

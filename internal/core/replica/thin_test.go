@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+)
+
+func TestReplicasOfOneDiskDoNotCountOnTheSameRoom(t *testing.T) {
+	const backlog = 40 << 20
+	var promised [4]int64
+	for i := range promised {
+		r := &Replica{ledger: new(ledger.Ledger), room: room{free: credit.Headroom + 2*backlog}}
+		r.Storage.Promise = func(bytes int64) int64 {
+			promised[i] = bytes
+			return promised[0] + promised[1] + promised[2] + promised[3] - bytes
+		}
+		if takes := r.hasRoomForSegments(&incoming{total: backlog}); takes != (i < 2) || takes != (promised[i] != 0) {
+			t.Errorf("replica %d takes a thin copy: %v, after the promises %v", i, takes, promised)
+		}
+	}
+}
