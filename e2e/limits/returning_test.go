@@ -12,7 +12,7 @@ import (
 
 func TestOutputsThatReturnLeaveRoomForOtherInputs(t *testing.T) {
 	testkit.Long(t)
-	for _, c := range []struct{ limitMiB, count, size int }{{4, 3000, 1000}} {
+	for _, c := range []struct{ limitMiB, batch, size int }{{4, 300, 1000}, {64, 11, 400_000}} {
 		t.Run(fmt.Sprint(c.size), func(t *testing.T) {
 			t.Parallel()
 			d := NewDevice(t, "home").Found("storage")
@@ -24,7 +24,9 @@ func TestOutputsThatReturnLeaveRoomForOtherInputs(t *testing.T) {
 			}
 			d.Deploy(program)
 			value := `"` + strings.Repeat("x", c.size) + `"`
-			d.Send("in", slices.Repeat([]string{value}, c.count)...)
+			for range 10 { // The peak of this process counts in that of the hosts which other tests start.
+				d.Send("in", slices.Repeat([]string{value}, c.batch)...)
+			}
 			d.Do("offer", "--add", "display")
 			Eventually(t, "an output has values", func() bool { return d.Traffic().Components["hall"].In > 0 })
 			for range 10 {

@@ -20,6 +20,8 @@
 **Fix.** A queue that lends keeps its values in memory until a checkpoint has put them in its folder, once, even if a deploy has discarded it meanwhile. A checkpoint looks as it did, so a host can go back, and a holder that was stuck replays the same record and goes on.
 The Body's size counts each lent range once, and not at all while its queue still counts it.
 
-Large values are different, since each outbox lists its own uses of their blobs, and they count for each. So the leader forwards those of a queue with several readers only while they fit under the limit. The rest go through the runner, which can be paused.
+Each outbox lists its own uses of large values. At first those still counted in full, and the leader left them to the runner if they would pass the limit. That failed on a real host:
+a runner passes only their names, so 126 MiB were counted before any pause. Now a large value that waits in several streams counts once, and 16 KiB for each further stream.
+That still bounds the lists, and the leader forwards no more of them than fit under the limit.
 
 **Tests.** `TestForwardedValuesAreHeldWrittenAndCountedOnce` and `TestOutputsThatReturnLeaveRoomForOtherInputs` failed before. The seeded tests of loans and segments now meet loans in memory.

@@ -38,7 +38,7 @@ func (l *Leader) readsForwarded() bool {
 
 // toForward lists the outputs that get a host by a plan, and whose backlogs that plan can hand them by number.
 // What is few enough to be traced goes through the runner, which notes it. So does what would take the Body past its
-// limit, since a runner can be paused: each outbox lists the large values that it has, and they count for each.
+// limit, since a runner can be paused: each outbox lists the large values that it has.
 func (l *Leader) toForward(plan *view.Plan) []int {
 	if v := l.speculative.View; v.Version < record.ForwardVersion || v.Held {
 		return nil

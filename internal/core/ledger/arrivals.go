@@ -62,7 +62,7 @@ func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 		l.stockOf(stream).Reading = Reading{chunk.Last(), l.Time, l.View.Plan.Epoch}
 	}
 	if ref, ok := blob.First(chunk.Values); ok {
-		l.nameInStream(stream, ref.ID, named{chunk.Last(), ref.Bytes()})
+		l.nameInStream(stream, named{chunk.Last(), largeValue{ref.ID, ref.Bytes()}})
 		l.heard[stream] = nil
 	} else if isNotice := l.noticeTest(stream); isNotice != nil {
 		for value := range wire.Each(chunk.Values) {

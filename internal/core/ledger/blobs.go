@@ -30,6 +30,7 @@ type blobUses struct {
 	unusedBytes int
 	// checkpoints counts those that have begun.
 	checkpoints uint64
+	sharing     sharing
 	// stopgaps is nil except in a restore.
 	stopgaps *stopgaps
 }
@@ -50,8 +51,8 @@ type Use struct {
 
 // named is a Ref that waits in a stream, as its last value.
 type named struct {
-	last  uint64
-	bytes int
+	last uint64
+	largeValue
 }
 
 var usesFolder = folder{kind: useKeys}
@@ -164,8 +165,8 @@ func (l *Ledger) keepPresents(plan handover.Plan) {
 	}
 }
 
-func (l *Ledger) nameInStream(stream int, id blob.ID, n named) {
-	l.beginUse(l.streamFolder(stream), string(numberKey(n.last)), id, n.bytes)
+func (l *Ledger) nameInStream(stream int, n named) {
+	l.beginUse(l.streamFolder(stream), string(numberKey(n.last)), n.id, n.bytes)
 	l.queueNamed(stream, n)
 }
 
@@ -173,6 +174,7 @@ func (l *Ledger) queueNamed(stream int, n named) {
 	s := l.stockOf(stream)
 	s.named, s.namedBytes = append(s.named, n), s.namedBytes+int64(n.bytes)
 	l.naming.add(stream)
+	l.sharing.add(s, n.largeValue)
 }
 
 // namedBacklog ends the uses by a stream's values that are no longer kept, and returns the size of the rest.
@@ -184,6 +186,7 @@ func (l *Ledger) namedBacklog(stream int) int64 {
 	for ; len(s.named) > 0 && s.named[0].last <= l.Gone(stream); s.named = s.named[1:] {
 		l.endUse(folder{chunkKeys, l.Flows[stream].ID}, string(numberKey(s.named[0].last)), blob.ID{})
 		s.namedBytes -= int64(s.named[0].bytes)
+		l.sharing.remove(s, s.named[0].largeValue)
 	}
 	return s.namedBytes
 }
@@ -208,7 +211,7 @@ func (l *Ledger) loadUses() {
 		f, key := folder{pair.Key[0], binary.BigEndian.Uint64(pair.Key[1:])}, pair.Key[head:]
 		l.countUse(f, string(key), id, 1)
 		if f.kind == chunkKeys {
-			l.queueNamed(streams[f.id], named{binary.BigEndian.Uint64(key), r.Small()})
+			l.queueNamed(streams[f.id], named{binary.BigEndian.Uint64(key), largeValue{id, r.Small()}})
 		}
 	}
 }

@@ -205,6 +205,7 @@ func (l *Ledger) StoredBytes() (total int64) {
 	for stream, s := range l.eachStock {
 		total += l.ownBytesAfter(stream, l.Gone(stream)) + l.namedBacklog(stream) + s.doubtedBytes
 	}
+	total -= l.sharing.saved
 	l.keepArrivals()
 	for n := l.tail.dropped + 1; n <= l.tail.added; n++ { // Filing them would copy them.
 		if c := l.tail.at(n); c.Last() > l.Gone(c.stream) {

@@ -120,7 +120,7 @@ func (t *Speculative) ForwardingAdds(c int) int64 {
 	if len(t.Graph.ReadersOf(queue)) == 1 {
 		return 0
 	}
-	return t.saved.namedBacklog(queue)
+	return sharedBytes * int64(len(t.saved.stockOf(queue).named))
 }
 
 // readsAsWritten reports whether the values after one are all in today's type and encoding, and have their blobs.
@@ -144,8 +144,7 @@ func (l savedShelf) Forward(queue int, after uint64, outbox int, whole record.Ch
 	to.Loans = append(to.Loans, n)
 	for _, ref := range from.named {
 		if ref.last > after {
-			id := l.uses[n.folder()][string(numberKey(ref.last))]
-			l.nameInStream(outbox, id, named{n.After + ref.last - after, ref.bytes})
+			l.nameInStream(outbox, named{n.After + ref.last - after, ref.largeValue})
 		}
 	}
 	to.Forwarded, l.heard[outbox] = whole.Last(), nil

@@ -234,7 +234,7 @@ func (h *darkHouse) requireNothingLeft() {
 				h.Fatalf("the disk still has %q", key)
 			}
 		}
-		if f.StoredBytes() != 0 || f.UsesBlobs() {
+		if f.StoredBytes() != 0 || f.UsesBlobs() || len(f.sharing.repeats)+len(f.sharing.streams) > 0 {
 			h.Fatalf("%d bytes and the blobs %v are left", f.StoredBytes(), f.Blobs())
 		}
 	}

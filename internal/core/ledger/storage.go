@@ -70,6 +70,13 @@ func (l savedShelf) Leave(k *judge.Carry) {
 
 func (l savedShelf) Reshape(program []byte, kept []int) {
 	l.put(folder{kind: programKeys}, nil, program)
+	for stream, heir := range judge.Heirs(kept, len(l.stocks)) {
+		if s := l.stocks[stream]; s != nil && heir == graph.None {
+			for _, n := range s.named {
+				l.sharing.remove(s, n.largeValue)
+			}
+		}
+	}
 	l.stocks, l.heard = carryOver(l.stocks, kept), carryOver(l.heard, kept)
 	l.touched, l.holding, l.naming = touched{}, touched{}, touched{}
 	for stream := range l.eachStock {
