@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -74,5 +75,28 @@ func TestAHostThatIsBehindLetsNoTokenSendToANewcomer(t *testing.T) {
 	Must(t, response.Body.Close())
 	if response.StatusCode == 200 {
 		t.Error("the token has opened a sender for the newcomer")
+	}
+}
+
+// See journal/bugs/sender-outlives-its-right.md.
+func TestASenderThatStaysOpenDoesNotReachANewcomer(t *testing.T) {
+	t.Parallel()
+	d := NewDevice(t, "pi").Found("storage")
+	const other = `input "other" { type = int }` + "\n"
+	d.Deploy(asking + other)
+	token := Fetch[api.Token](t, "token", "issue", "app", "--input", "ask", "--input", "other", "--dir", d.Dir)
+	app, err := client.Connect(client.Options{Addr: token.Hosts[0].Addrs[0], Token: token.Token})
+	Must(t, err)
+	defer app.Close()
+	fates := make(chan client.Fate, 2)
+	sender, err := app.Sender(t.Context(), "ask", client.SenderOptions{OnOutcome: func(o client.Outcome) { fates <- o.Outcome }})
+	Must(t, err)
+	if sender.Send(1); <-fates != client.Saved {
+		t.Fatal("the first value was not saved")
+	}
+	d.Do("deploy", Write(t, "p.hcl", other), "--yes")
+	d.Deploy(telling + other)
+	if sender.Send(99); <-fates == client.Saved {
+		t.Error("the new input took a value from a token that has no right to it")
 	}
 }

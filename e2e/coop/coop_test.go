@@ -147,7 +147,7 @@ func TestCoop(t *testing.T) {
 	}
 	Succeed(t, "token", "issue", "finder", "--dir", dirs[1], "--body", "home-0000")
 	Must(t, hosts[1].Cmd.Process.Signal(syscall.SIGKILL))
-	run(0, "home-0000", "replace", "h1", "fresh", "--dir", spare)
+	run(0, "home-0000", "replace", "h1", "fresh", "--keep-tokens=false", "--dir", spare)
 	if tokens := Succeed(t, "token", "list", "--dir", spare, "--body", "home-0000"); strings.Contains(tokens, "finder") {
 		t.Errorf("a replaced host's token is left in %s", tokens)
 	}

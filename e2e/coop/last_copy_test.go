@@ -2,7 +2,6 @@ package coop
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -27,7 +26,12 @@ func (o *office) awaitCopy(key string, last int) (file string) {
 			return false
 		}
 		defer heir.Run().Host.Stop()
-		return Attempt(t, "", "recv", "screen", "--count", strconv.Itoa(last), "--timeout", "2s", "--dir", heir.Dir).Status == 0
+		heir.Await("a plan", Settled)
+		if Fetch[bodyline.Traffic](t, "traffic", "--dir", heir.Dir).Components["numbers"].Out < uint64(last) {
+			return false
+		}
+		ReceiveSums(t, heir.Dir, 1, last)
+		return true
 	})
 	return file
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
@@ -131,9 +130,11 @@ func TestASlowTabletShowsALargePicture(t *testing.T) {
 	b.TouchTablet()
 	b.Open(HomeLink(t, dir, "--for", "hall", "--screen"))
 	b.Sees("[data-display=door]", "Door")
-	_, err := chromedp.Call(b.Ctx, emulation.SetCPUThrottlingRate, emulation.SetCPUThrottlingRateParams{Rate: 15})
-	Must(t, err)
-	sendPicture(t, dir, "camera", noise(1700))
+	b.Eval(`((quick) => (window.atob = (text) => {
+		for (const end = performance.now() + text.length / 1200; performance.now() < end; );
+		return quick(text);
+	}))(atob)`) // The whole picture takes over 4 s, on any machine.
+	sendPicture(t, dir, "camera", noise(1000))
 	awaitShown(t, dir, "door", 1)
 }
 
@@ -165,6 +166,6 @@ func TestAnOldBrowserIsToldSo(t *testing.T) {
 	onEachDevice(t, bellAndLamp, func(t *testing.T, b *Tab, dir string) {
 		beforeEachPage(b, "delete AbortSignal.any")
 		b.Open(HomeLink(t, dir, "--for", "hall"))
-		b.Sees("#signed-out", "too old")
+		b.Sees("#dock", "too old")
 	})
 }

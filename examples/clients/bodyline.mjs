@@ -8,6 +8,7 @@ import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { request } from "node:http";
+import { Readable } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "node:tls";
 import { fileURLToPath } from "node:url";
@@ -16,6 +17,14 @@ import { fileURLToPath } from "node:url";
 export class Refused extends Error {}
 
 /** @typedef {{addr: string, pin: string}} Door */
+
+/**
+ * Cuts a request up, since only a write that has ended tells a socket that it is not idle.
+ * @param {Buffer} bytes
+ */
+function* pieces(bytes) {
+  for (let at = 0; at < bytes.length; at += 65_536) yield bytes.subarray(at, at + 65_536);
+}
 
 /** Tells when a refusal is final. One member may be out of date, cut off or removed. */
 class Refusals {
@@ -196,16 +205,19 @@ export class Body {
    * @param {string} [content]
    */
   async *#lines({ addr, pin }, method, path, content) {
-    const colon = addr.lastIndexOf(":");
+    // An address at a relay is LABEL@HOST:PORT, and the label goes in the server's name.
+    const [at, colon] = [addr.indexOf("@"), addr.lastIndexOf(":")];
+    const [host, servername] = [addr.slice(at + 1, colon).replace(/[[\]]/g, ""), at < 0 ? undefined : `${addr.slice(0, at)}.invalid`];
     // Hosts are known by key, not by name, so the pin takes the place of the usual checks.
-    const socket = connect({ host: addr.slice(0, colon).replace(/[[\]]/g, ""), port: Number(addr.slice(colon + 1)), rejectUnauthorized: false });
+    const socket = connect({ host, servername, port: Number(addr.slice(colon + 1)), rejectUnauthorized: false });
     socket.setTimeout(10_000, () => socket.destroy(new Error("silent")));
     try {
       await once(socket, "secureConnect");
       const key = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" });
       if (!key || `sha256//${createHash("sha256").update(key).digest("base64")}` !== pin) return;
-      const call = request({ method, path, headers: { Authorization: `Bearer ${this.token}` }, createConnection: () => socket });
-      const [response] = await once(call.on("error", () => {}).end(content), "response");
+      const bytes = Buffer.from(content ?? "");
+      const call = request({ method, path, headers: { Authorization: `Bearer ${this.token}`, "Content-Length": bytes.length }, createConnection: () => socket });
+      const [response] = await once(Readable.from(pieces(bytes)).pipe(call.on("error", () => {})), "response");
       let rest = "";
       for await (const text of response.setEncoding("utf8")) {
         const lines = (rest + text).split("\n");

@@ -187,10 +187,13 @@ class Body:
         # Hosts are known by key, not by name, so the pin takes the place of the usual checks.
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        # An address at a relay is LABEL@HOST:PORT, and the label goes in the server's name.
+        label, _, addr = addr.rpartition("@")
         host, _, port = addr.rpartition(":")
+        server_name = f"{label}.invalid" if label else None
         # HTTP/1.0 has no chunks, so the answer is plain lines.
         head = f"{method} {path} HTTP/1.0\r\nHost: {addr}\r\nAuthorization: Bearer {self.token}\r\nContent-Length: {len(content)}\r\n\r\n"
-        with contextlib.suppress(OSError, ValueError), context.wrap_socket(socket.create_connection((host.strip("[]"), int(port)), 10)) as sock:
+        with contextlib.suppress(OSError, ValueError), context.wrap_socket(socket.create_connection((host.strip("[]"), int(port)), 10), server_hostname=server_name) as sock:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Or the request waits for the handshake's acknowledgement.
             certificate = sock.getpeercert(binary_form=True)
             if certificate and pin_of(certificate) == pin:

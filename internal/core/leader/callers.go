@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -70,7 +71,7 @@ func (l *Leader) objection(by *service.Caller, command *record.Command) *service
 		return service.Denial()
 	}
 	if !l.isInScope(by, command) {
-		return &service.Error{Code: service.Rejected, Reason: "a deploy has just taken that name from this token"}
+		return errNameTaken()
 	}
 	if command.Deploy != nil {
 		if err := preview.CheckWidening(l.speculative, command.Deploy); err != nil {
@@ -99,6 +100,22 @@ func (l *Leader) isInScope(by *service.Caller, command *record.Command) bool {
 	_, scope := l.speculative.View.RoleOf(by.Credential)
 	return (command.OpenSender == nil || scope.HasInput(command.OpenSender.Input)) &&
 		(command.OpenReader == nil || scope.HasOutput(command.OpenReader.Output))
+}
+
+// outOfScope refuses a send whose token has lost the input since the sender was opened. A sender follows its input through a rename.
+func (l *Leader) outOfScope(by *service.Caller, input string) *service.Error {
+	if by == nil || by.Credential.Token.IsZero() {
+		return nil
+	}
+	_, scope := l.speculative.View.RoleOf(by.Credential)
+	if scope == nil || slices.ContainsFunc(scope.Inputs, func(name string) bool { return cmp.Or(scope.Renamed[name], name) == input }) {
+		return nil
+	}
+	return errNameTaken()
+}
+
+func errNameTaken() *service.Error {
+	return &service.Error{Code: service.Rejected, Reason: "a deploy has just taken that name from this token"}
 }
 
 // turnDown answers once all that the refusal rests on is saved.

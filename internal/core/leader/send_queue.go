@@ -62,7 +62,10 @@ func (l *Leader) keep(w waitingSend) {
 func (l *Leader) enter(w *waitingSend) bool {
 	sender := l.speculative.Sender(w.send.Sender)
 	if input, adds := l.inputOf(sender, w.send); adds {
-		refusal := l.obstacle(sender, w.send, input, w.again)
+		refusal := l.outOfScope(w.by, sender.Input)
+		if refusal == nil {
+			refusal = l.obstacle(sender, w.send, input, w.again)
+		}
 		if refusal == nil {
 			switch shortage := l.shortage(w.send, input); {
 			case l.clock.Unrecorded(l.speculative):

@@ -7,8 +7,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// These say whether a client's frame stays within its token's scope. Batches and the closing of a sender need
-// no check, since they go by a secret id that only the sender's opener is told.
+// These say whether a client's frame stays within its token's scope. Batches and the closing of a sender go by
+// a secret id that only the sender's opener is told. The leader, which knows its input, checks the batches.
 
 func (s *session) scope() *view.Scope {
 	if s.grant.Scope == nil {

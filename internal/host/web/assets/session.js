@@ -1,6 +1,7 @@
 // Keeps the token and talks to the host. The token travels only in a header that this code sets.
 // There is no cookie, so another site's request carries no authority.
 
+import { notice } from "./dock.js";
 import { button, byId, el, setText } from "./dom.js";
 
 export const body = new URLSearchParams(location.search).get("body") ?? localStorage.getItem("body") ?? "";
@@ -69,7 +70,10 @@ function keep(token) {
 // signIn trades the link's pass for a token, if the address has one.
 export async function signIn() {
   // These are the newest things that the page uses. Without them each request would fail, as if no host answered.
-  if (!AbortSignal.any || !URL.canParse) throw new SignedOut("This browser is too old for the page, which needs Chrome 120, Safari 17.4, Firefox 124 or later.");
+  if (!AbortSignal.any || !URL.canParse) {
+    notice("This browser is too old for the page, which needs Chrome 120, Safari 17.4, Firefox 124 or later.");
+    return new Promise(() => {}); // This page is over.
+  }
   // A link that is pasted into this tab changes only the fragment, which loads nothing.
   addEventListener("hashchange", () => location.reload());
   const pass = location.hash.slice(1);
