@@ -81,3 +81,28 @@ func TestARepeatedCallGetsItsAnswerInAWiderType(t *testing.T) {
 		t.Errorf("the repeat gave %d with %+v", status, got)
 	}
 }
+
+// failAfterATimeout has a call fail once its first try has gone, with so many numbers beside its id. A monitor then reads that failure.
+func failAfterATimeout(t *testing.T, numbers int) {
+	testkit.Long(t)
+	NeedCurl(t)
+	d := NewDevice(t, "pi").Found("storage")
+	const source = `input "order" { type = { call = string, seats = int } }
+map "wrapped" {; from = order; to = { order = value, rest = range(0, %d) }; needs = [%s];}
+map "priced" {; from = wrapped; to = { call = value.order.call, seats = 1 %% value.order.seats };}
+output "news" {; from = priced; keep = "1h";}`
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, numbers, `"display"`), ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	first, _ := app.CurlCallWithin("100ms", "key", 0)
+	d.Do("offer", "--add", "display")
+	d.Do("recv", "errors", "--count", "1")
+	if again, _ := app.CurlCallWithin("10s", "key", 0); first != 504 || again != 422 {
+		t.Errorf("the call gave %d, and its repeat %d", first, again)
+	}
+}
+
+// See journal/bugs/read-failure-leaves-call-unknown.md.
+func TestARepeatedCallLearnsOfAFailureThatHasBeenRead(t *testing.T) {
+	t.Parallel()
+	failAfterATimeout(t, 1)
+}

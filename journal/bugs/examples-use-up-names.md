@@ -25,6 +25,14 @@ Take a name that only the first run has used. A request under it is a repeat in 
 
 A review of the tests (by a model) noted that a new form of name could carry the place in the log at which its client began. A Body could then refuse an unknown name from before the last that it forgot.
 That would protect only clients that adopt it, at the price of a question before each send, and it has not been built. The example clients stop retrying after 30 seconds without progress, so they are exposed only above 2,300 such names a second.
-`TestARetryEntersOnceHoweverManyBriefNamesHavePassed` is marked to fail.
 
-**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.
+## A young key
+
+We closed this as a limit, and deleted its marked test. A review (by a model) noted that the argument shows only that keys cannot be kept for ever. A count is no bound that a client can keep to, since others' requests use it up: at 3,000 a second, a retry after 24 s entered twice.
+
+**Fix.** From version 7, a brief sender stores when it was last used. The leader forgets none within five minutes of that, and still keeps the latest 70,000 for any time. While 250,000 are that young, a new one is refused, and a repeat is still served.
+Keeping those times in the leader's memory would have needed no new field. But each election would start the five minutes again, so a Body with frequent ones would forget nothing, and soon refuse all.
+
+**Cost.** A Body takes about 830 new keys a second for longer than five minutes. Its stored keys can be 3.6 times as many as before.
+
+**Test.** `TestAYoungKeyOutlastsAnyNumberOfOthers` failed before.

@@ -1,6 +1,12 @@
 package judge
 
-import "github.com/hearthnet/bodyline/internal/core/record"
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
 
 // conclude stores a call's outcome with its sender, unless that has one, and returns the one that counts.
 // A sender that the Body has forgotten can have no repeat, so any outcome counts for it. The result is nil if a question finds none stored.
@@ -19,8 +25,37 @@ func (b *Metadata) conclude(c *record.Conclude) (record.Result, *record.Rejectio
 		return record.Result{Outcome: &c.Outcome}, nil
 	}
 	if sender.Outcome == nil && c.Outcome != (record.CallOutcome{}) {
-		sender.Outcome = &c.Outcome
+		sender.Outcome, sender.Setbacks = &c.Outcome, nil
 	}
 	b.use(sender)
-	return record.Result{Outcome: sender.Outcome}, nil
+	return record.Result{Outcome: sender.Outcome, Setbacks: sender.Setbacks}, nil
+}
+
+// mostSetbacks bounds the components whose failure one call keeps, and the calls that one failure is noted for.
+const mostSetbacks = 4
+
+// noteSetbacks keeps a failure with the calls whose ids it has, since it may be read before any try has seen it.
+// See journal/bugs/read-failure-leaves-call-unknown.md.
+func (b *Metadata) noteSetbacks(failure []byte, component, cause string) {
+	const idBytes = 32
+	for range mostSetbacks {
+		_, failure, _ = bytes.Cut(failure, []byte(record.BeforeCallID))
+		if len(failure) <= idBytes {
+			return
+		}
+		for i := range b.Graph.Components {
+			spec := &b.Graph.Components[i]
+			if !spec.TakesSends() || !strings.Contains(spec.Inbox, "call") {
+				continue
+			}
+			name := record.KeySender(b.View.FirstName(spec.Name), string(failure[:idBytes]))
+			s, _ := b.senderOf(&record.OpenSender{Input: spec.Name, Name: name})
+			if s == nil || !s.isKeyed() || s.Outcome != nil || len(s.Setbacks) == mostSetbacks ||
+				slices.ContainsFunc(s.Setbacks, func(earlier record.Setback) bool { return earlier.Component == component }) {
+				continue
+			}
+			b.unshelve(s)
+			s.Setbacks = append(slices.Clip(s.Setbacks), record.Setback{Component: component, Cause: record.Clip(cause)})
+		}
+	}
 }

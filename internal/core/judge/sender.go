@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -118,8 +119,14 @@ func (b *Metadata) InputOf(sender *KnownSender) (c int, ok bool) {
 
 func (b *Metadata) use(sender *KnownSender) {
 	b.Uses++
-	sender.Used = b.Uses
+	if sender.Used = b.Uses; sender.isKeyed() {
+		sender.UsedAt = b.noted()
+	}
 }
+
+func (s *KnownSender) isKeyed() bool { return s.UsedAt != view.Noted{} }
+
+func (b *Metadata) noted() view.Noted { return view.Noted{At: b.Time, Epoch: b.View.Plan.Epoch} }
 
 // skipTo records that the values after the cursor, up to last, can never be saved.
 func (s *KnownSender) skipTo(last uint64) {

@@ -27,6 +27,9 @@ const briefMark = "~"
 // MaxSpentNames bounds the lasting names that a Body has forgotten, and must therefore go on refusing.
 const MaxSpentNames = 1_000_000
 
+// IsBrief reports whether a sender of this name is in the BriefPool.
+func (b *Metadata) IsBrief(name string) bool { return b.poolOf(name) == BriefPool }
+
 func (b *Metadata) poolOf(name string) Pool {
 	switch {
 	case name == "":
@@ -53,6 +56,8 @@ func (b *Metadata) openSender(open *record.OpenSender) (record.Result, *record.R
 	switch {
 	case rejection != nil:
 		return record.Result{}, rejection
+	case sender == nil && open.OnlyKnown:
+		return record.Result{}, record.Reject(record.Full, "the Body has no room for another key or name with %s until it may forget an earlier one; try again later", briefMark)
 	case sender == nil:
 		sender = &KnownSender{Sender: record.Sender{Input: open.Input, Name: open.Name}}
 	case sender.Nonce == open.Nonce:
@@ -65,13 +70,24 @@ func (b *Metadata) openSender(open *record.OpenSender) (record.Result, *record.R
 		sender.Digest = &record.Digest{TypeTag: graph.TypeTag(b.Graph.Components[c].Inbox)}
 	}
 	sender.ID, sender.Nonce, sender.By = b.secretID(open.Nonce), open.Nonce, open.By
-	b.Senders[sender.ID] = sender
+	if b.Senders[sender.ID] = sender; open.Keyed {
+		sender.UsedAt = b.noted()
+	}
 	b.use(sender)
 	return record.Result{Sender: b.told(sender)}, nil
 }
 
 // findAnywhere returns the sender that open refers to, which it takes off the shelf if need be, or nil if it is new.
 func (b *Metadata) findAnywhere(open *record.OpenSender) (*KnownSender, *record.Rejection) {
+	sender, rejection := b.senderOf(open)
+	if sender != nil {
+		b.unshelve(sender)
+	}
+	return sender, rejection
+}
+
+// senderOf is findAnywhere, but changes nothing.
+func (b *Metadata) senderOf(open *record.OpenSender) (*KnownSender, *record.Rejection) {
 	for _, s := range b.Senders {
 		if !s.Source && s.Input == open.Input && s.Name == open.Name && (s.Name != "" || s.Nonce == open.Nonce) {
 			return s, nil
@@ -84,7 +100,6 @@ func (b *Metadata) findAnywhere(open *record.OpenSender) (*KnownSender, *record.
 		}
 		if id := b.shelf.SenderValue(nameKey(position, open.Name, open.Nonce)); id != nil {
 			if sender := b.Sender(binary.BigEndian.Uint64(id)); sender != nil {
-				b.unshelve(sender)
 				return sender, nil
 			}
 			spent = open.Name != ""

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -69,6 +70,14 @@ func (b *Metadata) Sender(id uint64) *KnownSender {
 	}
 	stored.Input = b.Registers[stored.Register].Input
 	return &KnownSender{Sender: stored.Sender, shelved: stored}
+}
+
+// LastUse is the UsedAt of a shelved sender, or zero.
+func (b *Metadata) LastUse(id uint64) view.Noted {
+	if stored := b.shelved(id); stored != nil {
+		return stored.UsedAt
+	}
+	return view.Noted{}
 }
 
 func (b *Metadata) shelved(id uint64) (stored *shelvedSender) {

@@ -4,13 +4,41 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // keptSenders is how many shelved senders of each pool a Body remembers.
 var keptSenders = [...]int{judge.AnonymousPool: 65_536, judge.LastingPool: judge.MaxNamedSenders, judge.BriefPool: 70_000}
+
+// A brief name outlasts its last use by keyLife, however many follow it. While mostKeys are that young, no new one is taken.
+const keyLife, mostKeys = 5 * time.Minute, 250_000
+
+func (l *Leader) markKeyed(open *record.OpenSender) {
+	open.Keyed = l.speculative.View.Version >= record.KeyedSince && l.speculative.IsBrief(open.Name)
+	open.OnlyKnown = open.Keyed && l.speculative.Shelved[judge.BriefPool] >= mostKeys
+}
+
+// forgettable returns the oldest shelved senders of a pool, unless the last of them is too young.
+func (l *Leader) forgettable(pool judge.Pool, count int) []uint64 {
+	if pool == judge.BriefPool && l.member.Now < l.keysKeptUntil {
+		return nil
+	}
+	ids := l.saved.OldestSenders(pool, count)
+	if len(ids) == 0 {
+		return nil
+	}
+	if used := l.saved.LastUse(ids[len(ids)-1]); used != (view.Noted{}) {
+		if left := keyLife - time.Duration(l.clock.BodyTime(l.speculative)-l.speculative.Corrected(used)); left > 0 {
+			l.keysKeptUntil = l.member.Now + min(left, time.Second)
+			return nil
+		}
+	}
+	return ids
+}
 
 // pollSenders keeps between Tuning.Senders and twice as many in the Metadata, and the Storage within its bounds.
 // It appends at most one record of each kind in a round, so that the many senders of an old Body do not hold the loop.
@@ -26,9 +54,12 @@ func (l *Leader) pollSenders() {
 		l.decide(record.Command{ShelveSenders: ids}, nil)
 	}
 	for pool, kept := range keptSenders {
-		if !l.forgetting && l.saved.Shelved[pool] >= kept+batch {
+		if l.forgetting || l.saved.Shelved[pool] < kept+batch {
+			continue
+		}
+		if ids := l.forgettable(judge.Pool(pool), batch); ids != nil {
 			l.forgetting = true
-			l.decide(record.Command{ForgetSenders: l.saved.OldestSenders(judge.Pool(pool), batch)}, func(record.Result) { l.forgetting = false })
+			l.decide(record.Command{ForgetSenders: ids}, func(record.Result) { l.forgetting = false })
 		}
 	}
 }

@@ -19,6 +19,8 @@ type upkeep struct {
 	sinceExpiry, sinceAudit int
 	// forgetting is set while a record that forgets senders is unsaved.
 	forgetting bool
+	// keysKeptUntil is when to look again at brief senders that were too young for that.
+	keysKeptUntil time.Duration
 	// toldOfDispute is set once this term has reported one, and savedDispute once that is saved.
 	toldOfDispute, savedDispute bool
 	// toldOfLoss is set once this term has reported a lost write.

@@ -228,8 +228,9 @@ type Watch struct {
 type Result struct {
 	// Sender answers OpenSender.
 	Sender *Sender `json:"sender,omitempty"`
-	// Outcome answers Conclude.
-	Outcome *CallOutcome `json:"outcome,omitempty"`
+	// Outcome and Setbacks answer Conclude.
+	Outcome  *CallOutcome `json:"outcome,omitempty"`
+	Setbacks []Setback    `json:"setbacks,omitempty" since:"7"`
 	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
 	Cursor uint64 `json:"cursor,omitempty"`
 	// Duty also answers Claim.

@@ -1,9 +1,12 @@
 package record
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // OpenSender asks for a sender id. Opening a Name again gives a new id that carries on from the
@@ -17,6 +20,26 @@ type OpenSender struct {
 	Shelved bool `json:"shelved,omitempty"`
 	// By names the caller, for traces. The leader sets it, whatever the client has said.
 	By string `json:"by,omitempty" since:"6"`
+	// Keyed has the sender keep its UsedAt and its Setbacks. OnlyKnown refuses a new one. The leader sets both, and only for a brief name.
+	Keyed     bool `json:"keyed,omitempty" since:"7"`
+	OnlyKnown bool `json:"only_known,omitempty" since:"7"`
+}
+
+// KeyedSince is the first version that has Keyed senders.
+const KeyedSince version.Number = 7
+
+// KeySender names the sender of the requests that have one key, at the input with this first name. A call's key is its id.
+func KeySender(firstName, key string) string {
+	return fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(firstName+" "+key)))
+}
+
+// BeforeCallID comes before a call's id in the JSON of a value.
+const BeforeCallID = `"call":"`
+
+// Setback is a failure of a value that has a call's id. Its Cause is clipped.
+type Setback struct {
+	Component string `json:"component" since:"7"`
+	Cause     string `json:"cause" since:"7"`
 }
 
 // SignedSince is the first version in which traces say who sent a value.
@@ -43,6 +66,10 @@ type Sender struct {
 	Source bool `json:"source,omitempty"`
 	// Outcome is what the call that this sender carried has been told. It is never modified.
 	Outcome *CallOutcome `json:"outcome,omitempty" since:"6"`
+	// UsedAt is the time of Used, and is set only if the sender is Keyed.
+	UsedAt view.Noted `json:"used_at,omitzero" since:"7"`
+	// Setbacks has the first failures of its call, until that has an Outcome. It is replaced, never modified.
+	Setbacks []Setback `json:"setbacks,omitempty" since:"7"`
 }
 
 // Conclude gives a call its outcome, unless it has one. With the zero Outcome it only asks.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/api"
@@ -153,11 +152,12 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	}
 	fresh := saved.Epoch != 0
 	if !fresh { // An earlier try saved it, so the answer may be there already.
-		if err := storedFailure(r, firstName); err != nil {
+		setbacks, err := storedFailure(r, firstName)
+		if err != nil {
 			return nil, err
 		}
 		expected.stop()
-		expected = d.expect(id, true)
+		expected = d.expect(id, true, d.onTheWay(r, setbacks)...)
 	}
 	answer, err := d.await(r, id, fresh, expected, patience)
 	return d.conclude(r, firstName, fresh, answer, err)
@@ -213,9 +213,8 @@ func (r *Request) callValue() ([]byte, error) {
 	return content[1:], nil
 }
 
-// isOfCall reports whether a record has the id, itself or within the fields named.
-func isOfCall(text []byte, id string, within ...string) bool {
+// isOfCall reports whether a record has the id in its own field.
+func isOfCall(text []byte, id string) bool {
 	var fields map[string]json.RawMessage
-	return json.Unmarshal(text, &fields) == nil &&
-		(string(fields[callField]) == `"`+id+`"` || slices.ContainsFunc(within, func(name string) bool { return isOfCall(fields[name], id, within...) }))
+	return json.Unmarshal(text, &fields) == nil && string(fields[callField]) == `"`+id+`"`
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
@@ -142,7 +143,7 @@ func (f *finder) readKept(ctx context.Context, s *search) error {
 }
 
 // beforeID comes before a call's id in the JSON that a watcher gives.
-var beforeID = []byte(`"` + callField + `":"`)
+var beforeID = []byte(record.BeforeCallID)
 
 func (f *finder) deal(s *search, d client.Delivery) {
 	f.mu.Lock()

@@ -46,19 +46,30 @@ func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer 
 }
 
 // storedFailure returns what an earlier try was told, if that failed. It outlasts the failure's place in errors, and the program that it arose in.
-func storedFailure(r *Request, firstName string) error {
+// Otherwise it returns the failures that the Body has kept for the call.
+func storedFailure(r *Request, firstName string) ([]record.Setback, error) {
 	call := record.Conclude{FirstName: firstName, Sender: hookSender(r, firstName).Name}
 	if call.Sender == "" || r.Body.View().Version < record.ConcludeSince {
-		return nil
+		return nil, nil
 	}
 	stored, doubt := access.Submit(r.Context(), r.Body, record.Command{Conclude: &call})
 	switch {
 	case doubt != nil:
-		return access.WithDoubt(doubt, true)
+		return nil, access.WithDoubt(doubt, true)
 	case stored.Outcome != nil && stored.Outcome.Failure != "":
-		return api.Errorf(api.Failed, "%s", stored.Outcome.Failure)
+		return nil, api.Errorf(api.Failed, "%s", stored.Outcome.Failure)
 	}
-	return nil
+	return stored.Setbacks, nil
+}
+
+// onTheWay returns those setbacks that are the call's own.
+func (d *callWatcher) onTheWay(r *Request, setbacks []record.Setback) (failures []callResult) {
+	for _, s := range setbacks {
+		if failure, own := d.failureAt(r.Context(), r.Body, s.Component, s.Cause); own {
+			failures = append(failures, failure)
+		}
+	}
+	return failures
 }
 
 // leavesNoCopy reports whether the value of a call that reaches an output is the only one in the whole program.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -117,13 +118,17 @@ func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body,
 	}
 	d.failures, err = openFinder(ctx, c, shape.Errors, fail, func(got client.Delivery, id string) (callResult, bool) {
 		var f record.Failure
-		if json.Unmarshal(got.Value, &f) != nil || !isOfCall(f.Value, id, "request") { // An effect's failure has its value there.
+		if json.Unmarshal(got.Value, &f) != nil || !bytes.Contains(f.Value, []byte(record.BeforeCallID+id+`"`)) { // It may lie within another record.
 			return callResult{}, false
 		}
-		onTheWay, final := d.placeOf(ctx, b, f.Component)
-		return callResult{failedAt: f.Component, cause: f.Component + ": " + strings.TrimSpace(f.Cause), final: final}, onTheWay
+		return d.failureAt(ctx, b, f.Component, f.Cause)
 	})
 	return err
+}
+
+func (d *callWatcher) failureAt(ctx context.Context, b *host.Body, component, cause string) (_ callResult, onTheWay bool) {
+	onTheWay, final := d.placeOf(ctx, b, component)
+	return callResult{failedAt: component, cause: component + ": " + strings.TrimSpace(cause), final: final}, onTheWay
 }
 
 // placeOf says whether a component is on the way of these calls, and whether its failure is final.
@@ -164,9 +169,12 @@ type expectation struct {
 	stop              func()
 }
 
-// expect looks from now on, or among all values that are kept.
-func (d *callWatcher) expect(id string, kept bool) expectation {
-	answers, failures := make(chan callResult, 1), make(chan callResult, 1)
+// expect looks from now on, or among all values that are kept. It begins with the failures that are known.
+func (d *callWatcher) expect(id string, kept bool, known ...callResult) expectation {
+	answers, failures := make(chan callResult, 1), make(chan callResult, 1+len(known))
+	for _, failure := range known {
+		failures <- failure
+	}
 	_, stopAnswers := d.answers.seek(id, kept, answers)
 	_, stopFailures := d.failures.seek(id, kept, failures)
 	return expectation{answers, failures, func() { stopAnswers(); stopFailures() }}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -18,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -136,7 +136,7 @@ func hookSender(r *Request, route string) client.SenderOptions {
 	if key == "" {
 		return client.SenderOptions{}
 	}
-	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(route+" "+key)))}
+	return client.SenderOptions{Name: record.KeySender(route, key)}
 }
 
 // firstNameOf returns that of the request's input, so that its key outlasts a rename.

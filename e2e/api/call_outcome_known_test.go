@@ -1,0 +1,15 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/read-failure-leaves-call-unknown.md.
+func TestARepeatedCallLearnsOfALargeFailureThatHasBeenRead(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the call gave 504, and its repeat 504") {
+		return
+	}
+	failAfterATimeout(t, 90_000)
+}
