@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -143,7 +144,7 @@ func (f *feed) take(ctx context.Context, line line) {
 	switch {
 	case f.sender != nil:
 		f.unsent = append(f.unsent, line)
-	case f.options.Name != "":
+	case f.options.Name != "" && !strings.Contains(f.failure.Error(), record.NoRoomForKeys):
 		f.decide(Outcomes{Outcome: Unknown, Reason: "an earlier run may have saved it: " + f.failure.Error()})
 	default:
 		f.decide(Outcomes{Outcome: Refused, Reason: f.failure.Error()})

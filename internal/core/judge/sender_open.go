@@ -57,7 +57,7 @@ func (b *Metadata) openSender(open *record.OpenSender) (record.Result, *record.R
 	case rejection != nil:
 		return record.Result{}, rejection
 	case sender == nil && open.OnlyKnown:
-		return record.Result{}, record.Reject(record.Full, "the Body has no room for another key or name with %s until it may forget an earlier one; try again later", briefMark)
+		return record.Result{}, record.Reject(record.Full, "%s until it may forget an earlier one; try again later", record.NoRoomForKeys)
 	case sender == nil:
 		sender = &KnownSender{Sender: record.Sender{Input: open.Input, Name: open.Name}}
 	case sender.Nonce == open.Nonce:

@@ -28,6 +28,9 @@ type OpenSender struct {
 // KeyedSince is the first version that has Keyed senders.
 const KeyedSince version.Number = 7
 
+// NoRoomForKeys is part of the reason when OnlyKnown refuses a sender, which then has certainly saved nothing.
+const NoRoomForKeys = "the Body has no room for another key or name with ~"
+
 // KeySender names the sender of the requests that have one key, at the input with this first name. A call's key is its id.
 func KeySender(firstName, key string) string {
 	return fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(firstName+" "+key)))
