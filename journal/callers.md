@@ -31,4 +31,4 @@ One more round trip to the leader, with no sync, for each owner's command and ea
 ## What is left
 
 A host that keeps running must get the hang-up. If it is cut off from both the client and the Body, and returns within the request's own time, the client looks as if it still waited.
-macOS does not say how long a connection has been silent. There a request that arrives during a pause is never taken for abandoned.
+macOS does not say how long a connection has been silent, so there only [the gap in the host's pulse](bugs/broker-outage-keeps-old-command.md#a-doubtful-age-counts-as-old) dates a request. With Linux's two calls changed to answer as those of macOS do, `TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne` passed 3 runs of 3. It has not run on macOS itself.

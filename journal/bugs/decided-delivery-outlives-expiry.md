@@ -58,6 +58,7 @@ The host knows that it never wrote the later deliveries, and gives them back. Th
 | `TCP_USER_TIMEOUT` | It ends the connection for any of its bytes. |
 
 **Cost.** A command, and whatever follows one, can wait for one delayed acknowledgement, as at a broker that uses Nagle's algorithm. A client whose link was dead misses the reset too, and hears nothing until its next packet or ping.
+On loopback, a flood of commands to one subscriber went from 129,000, 146,000 and 120,000 a second to 116,000, 141,000 and 103,000. A single command took 0.6 to 0.8 ms before, and 0.5 to 0.9 after.
 Messages without an expiry that shared the recalled write are in doubt, and are reported if the session is clean. A held message at QoS 0 that has an expiry is dropped, with a report.
 
 **Limits.** A write that was made in time has 200 ms for its acknowledgement, since a kernel resends nothing sooner. A paused host resets nothing, and what the client's machine has taken cannot be recalled.

@@ -19,6 +19,9 @@ A host counted a wait of under a second as none, and a longer one in quarters of
 **Fix.** Each of those waits is counted in milliseconds. A message that follows a silence is also dated by the kernel, which shows a pause that is too short for the host's pulse.
 Messages whose ages are within 20 ms share the greatest of them as they enter the program, since a feed has one age, and a flood would otherwise take a feed for each message.
 
+**Cost.** `bodylab house` ran alternately before and after this and the other fixes of age, on three cores of a busy machine. At 15,000 events a second, an event took 92, 98 and 97 µs before, and 104, 97 and 94 after. The median latency went from 5.2, 5.2 and 6.9 ms to 8.2, 8.1 and 7.0.
+The highest rate went from 25,000 and 21,250 to 18,750, 17,500 and 18,750. One more run before them was disturbed, and gave 4,688. We did not find out which fix costs what.
+
 **Tests.** `TestARepeatsWaitCountsInFull` and `TestAWaitOfUnderASecondAtAHostCounts` failed before.
 
 **Still open.** Both were found by reading.
