@@ -64,6 +64,15 @@ func (r *Replica) outdated(u *upload) bool {
 	return u.next != nil && !u.next.sends && (u.next.givenUp || u.secret != r.ledger.View.BlobSecret())
 }
 
+// opensOnlyWithBase reports whether this leader needs the blind replica for its first entry. No blob is supplied until that is saved.
+// Holders at home that are in reach count, unless they have let a resumeTime pass.
+func (r *Replica) opensOnlyWithBase(late bool) bool {
+	atHome := func(replicaID uint64) bool {
+		return replicaID == r.meta.replicaID || replicaID != r.sealing.to && r.Owner.Reaches(replicaID)
+	}
+	return r.ledger.Term != r.leading && (late || !r.ledger.View.Holders.Majority(atHome))
+}
+
 // awaitBlobs follows the making of an upload's image. A first base replaces nothing, and so need not wait.
 func (r *Replica) awaitBlobs(u *upload) {
 	if stock := r.sealing.stock; stock.told && stock.base == 0 || !r.ledger.KeepsBlobs() || r.ledger.View.BlobSecret().IsZero() {
@@ -185,6 +194,9 @@ func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
 	case now >= u.heardAt+resumeTime && !r.Owner.Reaches(s.to):
 		r.endUpload(false)
 	default:
+		if base := r.NextBase(); base != nil && r.opensOnlyWithBase(now >= u.heardAt+resumeTime) {
+			base.Send()
+		}
 		if now >= u.heardAt+resumeTime { // It may have dropped what it was sent.
 			u.rewind(now)
 		}
