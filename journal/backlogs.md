@@ -63,7 +63,7 @@ That build held 9 Bodies a core. With forward, lazy and defer, 18 and 21 a core 
 | The judge passes values to the outbox while the output has no host, and hides them | Every reader of an outbox's head would need a second one, and deploys would ask other questions |
 | **The judge only moves the cursor and the head. Each ledger files what is in memory in the outbox, and has what is on disk on loan** | Chosen |
 
-A loan names the queue's folder, so it outlasts a deploy that discards the queue, and travels in snapshots and backups. Blobs are counted for the outbox at once. Readers and inspections see ordinary chunks.
+What is in memory is [now lent too](bugs/forwarding-multiplies-values.md). A loan names the queue's folder, so it outlasts a deploy that discards the queue, and travels in snapshots and backups. Blobs are counted for the outbox at once. Readers and inspections see ordinary chunks.
 The runner still takes a backlog of up to 100 values, which it traces. It also takes one that a deploy has widened, one behind a present value, and one for an output with several sources. A component that computes gains nothing.
 
 ## What each change gains

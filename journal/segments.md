@@ -46,7 +46,7 @@ Only the last of these was built. The others were ruled out by argument.
 - **Segments are asked for by number,** since each replica cuts its own chunks. Values that a plan has forwarded are asked for under both their names.
 - **It reports them as it would missing blobs.** So it is unfit, `status` counts no loss as survivable, and no change of holders begins or ends on its strength. A change now waits for those reports whenever values wait.
 - **It gives no backup and no finding until it is whole.** `recover` refuses while another survivor may have the values. Told to go without, it reports how many are lost.
-- **Applying never reads a segment.** A stream's last chunk always travels, and so do effects' outboxes, from which doubts are copied.
+- **Applying never reads a segment.** A deploy did, so [thin copies now wait for version 7](bugs/deploy-damages-thin-holder.md). A stream's last chunk always travels, and so do effects' outboxes, from which doubts are copied.
 - **A segment stays listed until a checkpoint shows that nobody needs it,** since a restart goes back to the last.
 
 Snapshots stay whole for a replica without state or without room for the backlog, during a change of holders, and in a Body with a remote holder, since a blind one cannot supply values.

@@ -141,21 +141,29 @@ func TestAHolderThatWasStillFetchingAtADeployCanBeRecovered(t *testing.T) {
 	back.Do("recover", "--yes", "--without", "a,off")
 }
 
-// One survivor has been moved, and the other may have rebooted. Only together do they have every value.
+// move leaves a stopped device with a copy of its folder.
+func move(t *testing.T, d *Device) {
+	moved := filepath.Join(t.TempDir(), "moved")
+	Must(t, os.CopyFS(moved, os.DirFS(d.Dir)))
+	Must(t, os.RemoveAll(d.Dir))
+	Must(t, os.Rename(moved, d.Dir))
+}
+
+// The survivor with the backlog has been moved. Only together do the two have every value.
 func TestSurvivorsThatCannotVoteStillExchangeTheirBacklog(t *testing.T) {
-	for _, rebooted := range []bool{false, true} {
-		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
+	for _, other := range []string{"restarted", "rebooted", "moved"} {
+		t.Run(other, func(t *testing.T) {
 			leader, off, back, values := returnToABacklog(t)
 			KillTogether(leader, back)
-			moved := filepath.Join(t.TempDir(), "moved")
-			Must(t, os.CopyFS(moved, os.DirFS(off.Dir)))
-			Must(t, os.RemoveAll(off.Dir))
-			Must(t, os.Rename(moved, off.Dir))
-			if back.Impose("link", "0s"); rebooted {
+			move(t, off)
+			if back.Impose("link", "0s"); other == "rebooted" {
 				back.OnBoard("")
+			} else if other == "moved" {
+				move(t, back)
 			}
+			back.Run().Await("what it lacks", func(s bodyline.Status) bool { return s.Fetching > 0 })
 			off.Run()
-			back.Run().Await("all values", func(s bodyline.Status) bool { return len(s.Members) > 0 && !s.Majority && s.Fetching == 0 })
+			back.Await("all values", func(s bodyline.Status) bool { return len(s.Members) > 0 && !s.Majority && s.Fetching == 0 })
 			back.Host.Stop()
 			back.Do("recover", "--yes")
 			off.Kill()

@@ -143,8 +143,8 @@ func (c *Custody) has(use ledger.Use) bool {
 
 // Lacking returns the size of the blobs in use, and of the segments, that the disk is without.
 func (c *Custody) Lacking() (bytes int64) {
-	if c.lacksSegments() {
-		bytes = c.member.Saved().LackedBytes()
+	if r := c.member.Replica; r != nil {
+		bytes = r.LackedBytes()
 	}
 	for _, use := range c.lacking {
 		if c.current() && !c.has(use) {

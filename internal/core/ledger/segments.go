@@ -133,6 +133,11 @@ func (l *Ledger) storeSegments(segments []segment) disk.Change {
 	return change
 }
 
+// ListsSegments reports whether the checkpoint in an area may lack any, without opening it.
+func ListsSegments(state disk.Reader, area byte) bool {
+	return (&keys{state: state, area: area}).get(segmentsFolder, nil) != nil
+}
+
 // LacksSegments reports whether values that still wait are not on this disk.
 func (l *Ledger) LacksSegments() bool {
 	l.whole = l.whole || !slices.ContainsFunc(l.segments, func(s segment) bool { return l.wantIn(s).First != 0 })

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/flight"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -47,6 +48,26 @@ type segmentFetcher struct {
 // LacksSegments reports whether the replica is no copy of some waiting values, though it has acknowledged later entries.
 func (r *Replica) LacksSegments() bool { return r.Ledger() != nil && r.ledger.LacksSegments() }
 
+// fetching returns the ledger that lacks segments, or nil. A disk that may not be used fetches them too, for a recovery.
+func (r *Replica) fetching() *ledger.Ledger {
+	l := r.Ledger()
+	if r.ledger == nil {
+		l = r.aside.sound()
+	}
+	if l == nil || !l.LacksSegments() {
+		return nil
+	}
+	return l
+}
+
+// LackedBytes is about the size of the waiting values that the disk has yet to fetch.
+func (r *Replica) LackedBytes() int64 {
+	if l := r.fetching(); l != nil {
+		return l.LackedBytes()
+	}
+	return 0
+}
+
 // mayFetch is false during a drain, which would take most of what is fetched. Without a leader there is none.
 func (r *Replica) mayFetch() bool { return !r.applyLater }
 
@@ -65,10 +86,12 @@ func (r *Replica) promise(bytes int64) (all int64) {
 }
 
 func (r *Replica) pollSegments(now time.Duration) (next time.Duration) {
-	if r.promised != 0 && !r.LacksSegments() && !r.receiving() {
+	r.lookAside()
+	l := r.fetching()
+	if r.promised != 0 && l == nil && !r.receiving() {
 		r.promise(0)
 	}
-	if !r.LacksSegments() || r.installing || r.filling {
+	if l == nil || r.installing || r.filling {
 		return never
 	}
 	if now < r.fetchDue && (!r.awaited || r.Owner.Supplies(r.source)) {
@@ -78,22 +101,22 @@ func (r *Replica) pollSegments(now time.Duration) (next time.Duration) {
 		r.awaited, r.supplies, r.askWindow = false, false, flight.Window{}
 		r.askPatience = min(2*max(r.askPatience, firstPatience), replayPatience)
 	}
-	if !r.chooseSource() || !r.mayFetch() {
+	if !r.chooseSource(l.View.Holders) || !r.mayFetch() {
 		return never
 	}
 	// The headroom is for all Bodies to go on with, so only fetches that can end may use any of it.
-	if all := r.promise(r.ledger.LackedBytes()); r.room.short() && !credit.Fits(all, r.room.free) || !r.fits(2*r.fetchBytes()) {
+	if all := r.promise(l.LackedBytes()); r.room.short() && !credit.Fits(all, r.room.free) || !r.fits(2*r.fetchBytes()) {
 		r.fetchDue = now + crampedDelay
 		return r.fetchDue
 	}
 	r.asks, r.awaited, r.askedAt, r.fetchDue = r.asks+1, true, now, now+max(r.askPatience, firstPatience)
-	since := r.ledger.Term
+	since := l.Term
 	if r.sourcesTerm != 0 {
 		since = min(since, r.sourcesTerm)
 	}
-	ask := wire.AppendUints(r.Owner.Message(256), kindAskSegments, r.Boot, r.asks, uint64(r.fetchBytes()), r.ledger.Term)
-	ask = r.ledger.TermsSince(since).Append(ask)
-	for _, want := range r.ledger.Wants() {
+	ask := wire.AppendUints(r.Owner.Message(256), kindAskSegments, r.Boot, r.asks, uint64(r.fetchBytes()), l.Term)
+	ask = l.TermsSince(since).Append(ask)
+	for _, want := range l.Wants() {
 		ask = want.Append(ask)
 	}
 	r.askWindow.Sent(now, flight.Narrowest*r.fetchUnits())
@@ -102,11 +125,10 @@ func (r *Replica) pollSegments(now time.Duration) (next time.Duration) {
 }
 
 // chooseSource goes round the replicas in reach, and reports whether there is any.
-func (r *Replica) chooseSource() bool {
+func (r *Replica) chooseSource(holders view.Holders) bool {
 	if r.supplies && r.Owner.Supplies(r.source) {
 		return true
 	}
-	holders := r.ledger.View.Holders
 	others := slices.DeleteFunc(slices.Concat(holders.Voters, holders.Outgoing, holders.Learners), func(replicaID uint64) bool {
 		return replicaID == r.meta.replicaID || !r.Owner.Supplies(replicaID)
 	})
@@ -186,13 +208,16 @@ func (r *Replica) receiveSegments(from uint64, in *wire.Reader) {
 	if r.sourcesTerm == 0 || term < r.sourcesTerm {
 		r.sourcesTerm = term
 	}
-	if r.learnCommitted(from, terms); r.LacksSegments() && !r.installing {
-		r.fill(supplied, sources)
+	if r.learnCommitted(from, terms); r.ledger == nil {
+		r.readAside(terms)
+	}
+	if l := r.fetching(); l != nil && !r.installing {
+		r.fill(l, supplied, sources)
 	}
 }
 
-func (r *Replica) fill(supplied map[uint64][]record.Chunk, sources Kin) {
-	filling := r.ledger.BeginFilling(supplied)
+func (r *Replica) fill(l *ledger.Ledger, supplied map[uint64][]record.Chunk, sources Kin) {
+	filling := l.BeginFilling(supplied)
 	if filling == nil {
 		return
 	}
@@ -204,6 +229,6 @@ func (r *Replica) fill(supplied map[uint64][]record.Chunk, sources Kin) {
 	state := r.Storage.State
 	r.enqueue(func() error { return filling.Write(state) }, func() {
 		r.filling = false
-		r.ledger.EndFilling(filling)
+		l.EndFilling(filling)
 	})
 }
