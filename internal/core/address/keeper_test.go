@@ -1,11 +1,13 @@
 package address
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 var setting = view.Address{IP: "192.0.2.50/24", Name: "home.local"}
@@ -202,5 +204,18 @@ func TestTheAddressIsLeftToAFormerMembersMachine(t *testing.T) {
 		if r.Claimed("3"); r.Offer().Holds == removed {
 			t.Errorf("with the other member removed: %v, it keeps the address: %[1]v", removed)
 		}
+	}
+}
+
+// See journal/bugs/quiet-stranger-shares-the-address.md.
+func TestAnOwnerAsksAgainWhetherAnotherAnswersForTheAddress(t *testing.T) {
+	if known.Bug(t, "never asks again") {
+		return
+	}
+	r := newRig()
+	r.pass(10 * time.Second)
+	r.pass(5 * time.Minute)
+	if !slices.ContainsFunc(r.duties, func(d Duty) bool { return d.Probe }) {
+		t.Error("the owner never asks again, and a stranger's answers go only to the devices")
 	}
 }

@@ -220,7 +220,9 @@ func (t *tap) read(others *rivals) error {
 	}
 	var port bool
 	var first []byte
+	var missed gaps
 	if closed := raw.Control(func(fd uintptr) {
+		missed.known = lapsesOf(fd)
 		others.around(fd, func() bool {
 			port, first, err = joinPort(t.file, t.baud)
 			return len(first) > 0
@@ -265,6 +267,13 @@ func (t *tap) read(others *rivals) error {
 				n, err = unix.Read(int(fd), data)
 				return n > 0
 			})
+			drop, found := missed.after(lapsesOf(fd), errors.Is(err, unix.EAGAIN))
+			if found {
+				t.deliver(failedReading(errGap))
+			}
+			if output.headless = output.headless || drop; drop && n > 0 {
+				return true
+			}
 		case t.isPipe():
 			shared, torn = others.aroundPipe(fd, func() (got, inParts bool) {
 				n, err = t.readPipe(int(fd), data)
