@@ -55,6 +55,8 @@ func Nightfall(t *testing.T) (server, pi, laptop *Device) {
 // WithRemote is Nightfall for a home whose third holder is then a host 20 ms away.
 func WithRemote(t *testing.T) (server, pi, coop *Device) {
 	server, pi, _ = Nightfall(t)
+	_, recipient := BackupKey(t)
+	server.Do("set", "backup-key", recipient)
 	invited := Attempt(t, "", "invite", "--remote", "--dir", server.Dir)
 	if !strings.Contains(invited.Stderr, "cannot read this Body's data") {
 		t.Fatalf("the owner is not told: %+v", invited)

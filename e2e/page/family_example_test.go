@@ -3,6 +3,7 @@ package page
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 
@@ -30,6 +31,7 @@ func TestTheExampleHousesPageWorksThroughALostLeader(t *testing.T) {
 	Await(t, dir, "another leader", func(s bodyline.Status) bool { return s.Leader != "" && s.Leader != leader })
 	b.Await("!document.querySelector('.sending, .failure, .stale')")
 	b.Sees(InTile("away", ".big"), "Yes")
+	time.Sleep(bounce)
 	b.Touch(InTile("away", "button"))
 	ComesToStand(t, dir, "away", "false")
 	b.Sees(InTile("away", ".big"), "No")

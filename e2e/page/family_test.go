@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
@@ -19,6 +20,9 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
+
+// bounce is how long a second tap on a control counts with the first.
+const bounce = 500 * time.Millisecond
 
 func sendPicture(t *testing.T, dir, input string, picture image.Image) {
 	t.Helper()
@@ -147,6 +151,7 @@ func TestTheFamilysPageCarriesOnThroughLostHosts(t *testing.T) {
 	b.Eval(`import("/page/family/reach.js").then(({ host, members, originsOf }) => (window.used = members.find((m) => originsOf(m).includes(host.origin)).name))`)
 	b.Await("window.used")
 	frozen := b.Eval("used")
+	time.Sleep(bounce)
 	k.Signal(syscall.SIGSTOP, frozen)
 	b.Touch(InTile("treat", "button:first-child"))
 	b.Touch(InTile("lamp", "button"))
