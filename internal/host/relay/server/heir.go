@@ -31,6 +31,8 @@ type succession struct {
 	homeOf map[string]string
 	// heirOf has the admitted home of each name that has been succeeded, and is served until that disowns it.
 	heirOf map[string]string
+	// disowning has the heirs that disowned their home before the disk had room for them to succeed it.
+	disowning map[string]bool
 }
 
 // heirsFile lists a home's heirs, and formersFile the names before its own that are still served.
@@ -57,7 +59,7 @@ func (f Folder) first(home string) string {
 }
 
 func newSuccession(f Folder) (*succession, error) {
-	s := &succession{folder: f, homeOf: map[string]string{}, heirOf: map[string]string{}}
+	s := &succession{folder: f, homeOf: map[string]string{}, heirOf: map[string]string{}, disowning: map[string]bool{}}
 	homes, err := f.names()
 	for _, home := range homes {
 		for _, heir := range f.heirs(home) {
@@ -95,10 +97,11 @@ func (s *succession) name(home, heir string) error {
 func (s *succession) forget(heirs []string) {
 	for _, heir := range heirs {
 		delete(s.homeOf, heir)
+		delete(s.disowning, heir)
 	}
 }
 
-// inherit gives an heir its home's admission, and does nothing for any other name.
+// inherit gives an heir its home's admission, and does nothing for any other name. So it fails only for a true heir.
 func (s *succession) inherit(heir string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -111,6 +114,9 @@ func (s *succession) inherit(heir string) error {
 	}
 	formers := append(f.formers(home), home)
 	surplus := max(len(formers)-maxFormers, 0)
+	if s.disowning[heir] {
+		surplus = len(formers)
+	}
 	if err := writeNames(f.formersFile(heir), formers[surplus:]); err != nil {
 		return err
 	}
@@ -142,6 +148,9 @@ func (s *succession) servesFormer(name string) bool {
 func (s *succession) disown(home string, parting func(former string)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.homeOf[home] != "" {
+		s.disowning[home] = true
+	}
 	formers := s.folder.formers(home)
 	if len(formers) == 0 {
 		return nil
@@ -164,6 +173,7 @@ func (s *Server) admits(name string) bool {
 	}
 	if err := s.succession.inherit(name); err != nil {
 		s.config.Logger.Warn("cannot move a home's admission to its new pass", "home", name, "error", err)
+		return true // The relay has agreed to this heir, whose home cannot go back. Each review tries again.
 	}
 	return s.config.Folder.admits(name) || s.succession.servesFormer(name)
 }

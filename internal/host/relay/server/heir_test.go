@@ -1,6 +1,8 @@
 package server
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/host/relay"
@@ -56,5 +58,24 @@ func TestAnHeirOutlastsARestartButNotARevocation(t *testing.T) {
 		if !revoked && (f.Revoke(home) != nil || last.servesFormer(home)) {
 			t.Error("a revocation has left the old pass")
 		}
+	}
+}
+
+// See journal/bugs/relay-forgets-the-new-pass.md.
+func TestAnHeirIsServedWhileTheRelayCannotWrite(t *testing.T) {
+	t.Parallel()
+	s, _ := startRelay(t, Config{})
+	f, home, heir := s.config.Folder, relay.Home(newHome().Pass), relay.Home(newHome().Pass)
+	must(t, f.Admit(Admission{Home: home}))
+	must(t, s.succession.name(home, heir))
+	obstacle := filepath.Dir(f.firstFile(heir))
+	must(t, os.WriteFile(obstacle, nil, 0o600))
+	if !s.admits(heir) || f.admits(heir) {
+		t.Fatalf("the heir is served: %t, and its admission is saved: %t", s.admits(heir), f.admits(heir))
+	}
+	s.disown(heir)
+	must(t, os.Remove(obstacle))
+	if !s.admits(heir) || !f.admits(heir) || s.admits(home) {
+		t.Errorf("with room again, the heir's admission is saved: %t, and the old pass is served: %t", f.admits(heir), s.admits(home))
 	}
 }
