@@ -54,6 +54,7 @@ type app struct {
 // Main runs the command line of this process, and returns its exit status.
 func Main(kinds ...component.Kind) int {
 	node.KeepMonitorAwake()
+	node.LimitMemory()
 	registry, err := node.Registry(kinds...)
 	if err != nil {
 		fmt.Fprintln(stderr, "bodyline:", err)

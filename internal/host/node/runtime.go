@@ -49,12 +49,16 @@ func OwnProcess() {
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") {
 		runtime.MemProfileRate = 0
 	}
-	// Garbage may be twice what is in use, which a burst of large values can take past what a board has.
+	LimitMemory()
+	PaceCollector()
+	loop.AllowDozing()
+}
+
+// LimitMemory has garbage collected before the machine is full. That may be twice what is in use, which can be more than a board has.
+func LimitMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimit(hardware.Memory()))
 	}
-	PaceCollector()
-	loop.AllowDozing()
 }
 
 // memoryLimit leaves room for the pages of the program's file, which Go does not count.
