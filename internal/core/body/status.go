@@ -43,8 +43,6 @@ type Status struct {
 	Via map[view.MemberID]string
 	// Reaches has what those of Up say of their own sessions.
 	Reaches peers.Links
-	// Relayed is set by the host, which alone knows it, if one of the Body's relays serves it.
-	Relayed bool
 	// Disks says what is wrong with the disks of those of Up.
 	Disks map[view.MemberID]msg.Disk
 	// LogEnds says, by name, how far the copies in reach go, while they are no majority.

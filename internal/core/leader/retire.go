@@ -28,7 +28,7 @@ func (l *Leader) checkRetire(name string) *record.Rejection {
 	switch {
 	case !slices.Contains(running, hub):
 		return nil
-	case joins(nil, hub, staying): // Nobody has a session with one that is away, so only addresses say whom it would meet.
+	case joins(peers.Addresses(v), hub, staying): // Nobody has a session with one that is away, so only addresses say whom it would meet.
 		kind = record.Invalid
 	case joins(l.peers.Links(v), hub, running): // A tunnel may only be ahead of a dial, so the caller should ask again.
 		kind = record.Full

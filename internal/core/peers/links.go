@@ -8,14 +8,22 @@ import (
 )
 
 // Links has what members say of their own sessions. One that says nothing is judged by the addresses.
-type Links map[view.MemberID]msg.Reach
+type Links struct {
+	Said map[view.MemberID]msg.Reach
+	// Relayed says that the Body has a relay, at which every member has an address. While that fails they use tunnels, and say so.
+	Relayed bool
+}
+
+// Addresses returns the Links of members that say nothing.
+func Addresses(v *view.View) Links { return Links{Relayed: v.Settings.Relays != ""} }
 
 // Links gathers what this member and its peers last announced.
-func (s *Set) Links(view *view.View) Links {
-	links := Links{s.member.Self.Member: s.Reach}
-	for _, member := range view.Members {
+func (s *Set) Links(v *view.View) Links {
+	links := Addresses(v)
+	links.Said = map[view.MemberID]msg.Reach{s.member.Self.Member: s.Reach}
+	for _, member := range v.Members {
 		if p := s.ByKey(member.Key); p != nil {
-			links[member.ID] = p.Greeting.Reach
+			links.Said[member.ID] = p.Greeting.Reach
 		}
 	}
 	return links
@@ -28,8 +36,8 @@ func (l Links) Meet(a, b *view.Member, group []*view.Member) bool {
 
 func (l Links) direct(a, b *view.Member) bool {
 	denies := func(from, to *view.Member) bool {
-		reach := l[from.ID]
+		reach := l.Said[from.ID]
 		return reach.Tunnelled != "" && !reach.Direct.Has(uint64(to.ID))
 	}
-	return a == b || len(a.Addrs)+len(b.Addrs) > 0 && !denies(a, b) && !denies(b, a)
+	return a == b || (l.Relayed || len(a.Addrs)+len(b.Addrs) > 0) && !denies(a, b) && !denies(b, a)
 }

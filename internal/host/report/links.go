@@ -8,7 +8,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // linkMargin counts the holders, up to most, that can be lost before the rest cannot find a majority among
@@ -31,10 +30,6 @@ func linkMargin(s body.Status, most int) (survives int, advice string) {
 	return survives, ""
 }
 
-func isRelayed(v *view.View, host lines) bool {
-	return slices.ContainsFunc(relay.Of(v), func(r relay.Relay) bool { return host.RelayProblem(r) == nil })
-}
-
 // parting returns n of the candidates without which no majority meets, or nil.
 func parting(s body.Status, up, candidates []*view.Member, n int) []*view.Member {
 	for i, m := range candidates {
@@ -55,8 +50,7 @@ func majorityMeets(s body.Status, up []*view.Member) bool {
 	return slices.ContainsFunc(up, func(leader *view.Member) bool {
 		return s.View.Holders.Votes(leader.ReplicaID) && s.View.Holders.Majority(func(replicaID uint64) bool {
 			holder := s.View.MemberByReplica(replicaID)
-			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) &&
-				(s.Reaches.Meet(leader, holder, up) || s.Relayed && len(leader.Addrs)+len(holder.Addrs) == 0)
+			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) && s.Reaches.Meet(leader, holder, up)
 		})
 	})
 }

@@ -14,7 +14,7 @@ func TestHoldersThatOnlyDialMeetAtARelay(t *testing.T) {
 		s.View.Members[1+i].Addrs = nil
 	}
 	for relayed, want := range map[bool]int{false: 0, true: 2} {
-		s.Relayed = relayed
+		s.Reaches.Relayed = relayed
 		if survives, _ := margin(s); survives != want {
 			t.Errorf("relayed is %v, and %d losses are survived", relayed, survives)
 		}

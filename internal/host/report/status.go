@@ -31,7 +31,6 @@ func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 	v, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	s = heedCopies(s, links)
-	s.Relayed = isRelayed(v, links)
 	report := &api.Status{
 		Body: v.Body.String(), Host: access.NameOf(v, s.Self.Member), Epoch: v.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: access.NameOf(v, s.Leader),

@@ -38,10 +38,10 @@ func TestHoldersThatMeetOnlyThroughAnotherDoNotSurviveItsLoss(t *testing.T) {
 		direct msg.IDSet
 		want   int
 	}{{"(1)", 0}, {"(1)(2)", 1}, {"(1)(2)(3)", 2}} {
-		s.Reaches = map[view.MemberID]msg.Reach{}
+		s.Reaches.Said = map[view.MemberID]msg.Reach{}
 		for _, id := range s.Up {
 			if !c.direct.Has(uint64(id)) {
-				s.Reaches[id] = msg.Reach{Direct: c.direct, Tunnelled: "(4)(5)"}
+				s.Reaches.Said[id] = msg.Reach{Direct: c.direct, Tunnelled: "(4)(5)"}
 			}
 		}
 		if survives, advice := margin(s); survives != c.want || (survives == 0) != strings.Contains(advice, "only through a") {

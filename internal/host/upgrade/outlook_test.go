@@ -84,6 +84,10 @@ func TestAHolderThatAloneJoinsTheOthersCannotBeSpared(t *testing.T) {
 	if obstacle, pause := s.hindrance(false); obstacle != "" || pause == "" {
 		t.Errorf("it gave %q and %q", obstacle, pause)
 	}
+	s.Reaches.Relayed = true
+	if obstacle, pause := s.hindrance(false); obstacle != "" || pause != "" {
+		t.Errorf("with a relay, it gave %q and %q", obstacle, pause)
+	}
 }
 
 // journal/bugs/upgrade-blames-own-restart.md
