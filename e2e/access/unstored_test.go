@@ -16,6 +16,28 @@ func TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat(t *testing.T) {
 	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	stolen := Issue(t, a.Dir, "owner")
+	waits := revokeUnseen(t, a, b, c)
+	Expect(t, 1, "revoked", "", "vouch", "--token", stolen.Token, "--addr", stolen.Host.Addrs[0])
+	a.Await("the same wait", waits)
+	a.Do("vouch")
+	a.Await("a majority", HasMajority)
+}
+
+// See journal/bugs/honest-token-cannot-vouch.md.
+func TestATokenVouchesPastALoggedRevocationOfAnother(t *testing.T) {
+	testkit.Long(t)
+	a, b, c := HoldersWithSums(t)
+	stolen, honest := Issue(t, a.Dir, "owner"), a.Confined("honest", "--role", "owner")
+	child := Fetch[bodyline.Token](t, "token", "issue", "child", "--role", "owner", "--token", stolen.Token, "--addr", stolen.Host.Addrs[0])
+	waits := revokeUnseen(t, a, b, c)
+	Expect(t, 1, "revoked", "", "vouch", "--token", child.Token, "--addr", stolen.Host.Addrs[0])
+	a.Await("the same wait", waits)
+	Succeed(t, "vouch", "--token", honest.Token, "--addr", honest.Host.Addrs[0])
+	a.Await("a majority", HasMajority)
+}
+
+// revokeUnseen leaves a rebooted and waiting for b, and the revocation of the token "owner" only in c's log.
+func revokeUnseen(t *testing.T, a, b, c *Device) func(bodyline.Status) bool {
 	a.Kill()
 	b.Await("a plan without a", func(s bodyline.Status) bool { return s.Majority && s.Leader != "" && s.Leader != "a" })
 	c.Do("label", "stored=yes")
@@ -32,8 +54,5 @@ func TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat(t *testing.T) {
 		return strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for b")
 	}
 	a.Reboot().Await("a wait", waits)
-	Expect(t, 1, "revoked", "", "vouch", "--token", stolen.Token, "--addr", stolen.Host.Addrs[0])
-	a.Await("the same wait", waits)
-	a.Do("vouch")
-	a.Await("a majority", HasMajority)
+	return waits
 }

@@ -2,6 +2,7 @@ package body
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/blind"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/seal"
@@ -52,8 +53,9 @@ func (m *Member) retireReadable() {
 }
 
 // hidesNothing reports whether a peer's word that it knows of no later view can be taken. A blind one cannot
-// tell whether an entry ends a credential. So its log must be a leader's that is in touch, or no longer than this member's.
-func (m *Member) hidesNothing(p *peers.Peer) bool {
+// tell whether an entry ends a credential. So its log must be a leader's that is in touch, or no longer than this member's,
+// or this member must have read the rest.
+func (m *Member) hidesNothing(p *peers.Peer, c view.Credential) bool {
 	g, leader := &p.Greeting, m.peers.Leading()
 	switch {
 	case !p.Blind:
@@ -64,7 +66,14 @@ func (m *Member) hidesNothing(p *peers.Peer) bool {
 		return g.Term <= leader.Greeting.Leading
 	}
 	r := m.local.Replica
-	return r != nil && (g.End.Index != 0 || !g.Started) && !r.Last().Before(g.Last)
+	if r == nil || g.End.Index == 0 && g.Started {
+		return false
+	}
+	if !r.Last().Before(g.Last) {
+		return true
+	}
+	pending, done := r.Skim(m.View(), p.ReplicaID, g.Last)
+	return done && judge.Outlasts(c, m.View(), pending)
 }
 
 // deposesBlindly reports whether a blind holder's message to the replica has a later term, of which the home has no need.

@@ -114,7 +114,10 @@ func (m *Member) presence() msg.Presence {
 		now.Awaits, now.NewTerm, now.Ballot = m.check.Awaits(), m.check.NewTerm(), m.election.Ballot()
 	}
 	now.Rebooted, now.SilentKeeper = m.local.Replica != nil && m.local.Replica.Rebooted(), m.check.SilentKeeper()
-	now.Revocation = m.unseenRevocation()
+	unseen := m.unseenRevocations()
+	if now.Revocation = unseen.Height; m.View().Version >= msg.RevokingSince {
+		now.Revoking = unseen.Listed
+	}
 	if m.leader != nil {
 		now.Leading, now.Open, now.Unfit, now.TooSmall = m.leader.Term(), m.leader.IsOpen(), m.leader.Unfit(), m.leader.TooSmall()
 	}

@@ -35,6 +35,9 @@ const (
 	KindSealedBlobs
 )
 
+// RevokingSince is the first version in which a member says which credentials the unapplied end of its log would end.
+const RevokingSince version.Number = 7
+
 // Presence is what a member announces whenever it changes.
 type Presence struct {
 	// Versions are those at which the member can work.
@@ -61,6 +64,8 @@ type Presence struct {
 	NewTerm uint64 `json:"new_term,omitempty"`
 	// Revocation is its replica's, from version 5 on, until its View has that height.
 	Revocation uint64 `json:"revocation,omitempty"`
+	// Revoking lists the revocations up to that one, from RevokingSince on; see replica.Revocations.
+	Revoking string `json:"revoking,omitempty" since:"7"`
 	Ballot
 	Accord
 	// Leading is the term that the member leads, and Open says that it takes leader streams.

@@ -113,6 +113,9 @@ func readMessage(from uint64, in *wire.Reader) *pb.Message {
 
 // Receive takes a message from the replica with an id.
 func (r *Replica) Receive(from uint64, data []byte) {
+	if r.node == nil && r.skim.take(from, data) {
+		return
+	}
 	if r.node == nil && (r.Blind() || !IsForSegments(data)) || r.Err() != nil {
 		return
 	}

@@ -87,13 +87,14 @@ type Replica struct {
 	vault   vault
 	sealing sealing
 	fetch   *fetch
+	skim    *skim
 	segmentFetcher
 	// appended has, by replica, the index and the leader's term of the last large append.
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
 	loaded uint64
-	// revocation is what findRevocation found among those entries.
-	revocation uint64
+	// revocations are what findRevocations found among those entries.
+	revocations Revocations
 	// lastChange is the highest index at which this boot has logged a change of holders, or a snapshot.
 	lastChange uint64
 	// unloaded is the end of a log that may not be used, but could be salvaged.
@@ -168,7 +169,7 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 		r.ledger.Tidy()
 	}
 	if r.Ledger() != nil {
-		r.revocation = r.findRevocation()
+		r.revocations = r.findRevocations()
 	}
 	return nil
 }

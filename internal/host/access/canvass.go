@@ -13,7 +13,7 @@ import (
 const canvassPause = 25 * time.Millisecond
 
 var errUnconfirmed = api.Errorf(body.Unavailable,
-	"this host cannot reach most of the holders, or one has a removal that is not saved yet, so the credential may have been revoked; run the command on the host itself, with --dir")
+	"this host cannot reach most of the holders, or cannot rule out what one has logged, so the credential may have been revoked; run the command on the host itself, with --dir")
 
 // Confirm checks ctx's caller against what the other members know. It is for requests that no leader judges,
 // since this member may have slept through a revocation. The host's own key needs no such check.
@@ -26,7 +26,7 @@ func Confirm(ctx context.Context, b *host.Body) error {
 	for until := time.Now().Add(CatchUp); time.Now().Before(until); time.Sleep(canvassPause) {
 		heard, err := OnLoop(ctx, b, func(m *body.Member, done func(bool, *body.Error)) {
 			if m != asked { // The member may have restarted.
-				asked, complete = m, m.Canvass()
+				asked, complete = m, m.Canvass(CallerOf(ctx).Credential)
 			}
 			done(complete(), nil)
 		})

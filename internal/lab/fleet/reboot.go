@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,8 +9,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/host/transport"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
@@ -126,28 +122,13 @@ func (h *household) glance(ctx context.Context, s *site, at time.Duration) (*bod
 	return client.Status(ctx)
 }
 
-// vouch shows the host's own key, as `bodyline vouch` does there. A token is refused while a removal is logged and not saved,
-// which a replacement often leaves. The public client would need the host's folder, which may be on another machine.
 func (h *household) vouch(ctx context.Context, s *site) error {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	c, err := h.run.keys.credential(s, s.generation(h.run.now()))
+	client, err := h.visit(s, h.run.now())
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+h.run.addr(s)+"/v1/vouch?body="+h.id, strings.NewReader("{}"))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	pinned := transport.ClientConfig(&c.certificate, func(key ident.Key) bool { return key == c.key })
-	response, err := (&http.Transport{TLSClientConfig: pinned, DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	return nil
+	defer client.Close()
+	return client.Vouch(ctx)
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // See journal/bugs/secret-waits-for-the-uplink.md.
@@ -14,7 +16,7 @@ func TestAHomeWithItsOwnMajorityChecksACredentialWithoutTheRemoteHolder(t *testi
 		w.wait(10 * time.Second)
 		p, began := w.leader().process, w.now
 		var complete func() bool
-		p.do(func() { complete = p.member.Canvass() })
+		p.do(func() { complete = p.member.Canvass(view.Credential{}) })
 		done := false
 		for ; !done && w.now-began < time.Second; w.wait(25 * ms) {
 			p.do(func() { done = complete() })
