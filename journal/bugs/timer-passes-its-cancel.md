@@ -12,8 +12,11 @@
 
 **Tests.** `TestNoTimerPassesAValueThatWouldMoveItInALastingPause` and `TestADebounceWaitsForValuesThatAnUnreadOutputHoldsUp` failed before. Four tests of timers that go ahead had used a `sequence` in such a pause, and now use a `delay`, with the same checks.
 
-## Through a delay (open)
+## Through a delay
 
-If a `debounce` reads both a paused block and a `delay` of that block, the delay's value goes ahead of the stuck one, and pushes the timer that the stuck one would have moved.
-To have delays wait too would end that, and the notion of a lasting pause with it. But the limits let a swollen delay take all that its timers wait for, so that needs a bound of its own, and has not been tried.
-`TestADelayPushesNoTimerPastAStuckValueInALastingPause` is marked to fail.
+The first fix left one way. If a `debounce` read both a paused block and a `delay` of that block, the delay's value went ahead of the stuck one, and pushed the timer that the stuck one would have moved.
+So a delay's timers now also wait if its values meet another path of their source at or before a block with such timers (`graph.FreeDelays`). The judge works that out by itself, from the stopped component.
+
+To have every delay wait would have removed the notion of a lasting pause. But a Body that is full of delayed values empties only by their timers, and nothing that follows a lone delay can tell that they went ahead.
+
+`TestADelayPushesNoTimerPastAStuckValueInALastingPause` failed before.

@@ -40,6 +40,23 @@ func (g *Graph) Meetings() []bool {
 	return meets
 }
 
+// FreeDelays marks the delays whose timers may pass a stuck value. No value can cancel them, and theirs meet no other
+// path of their source at or before a block whose timers they could so fire early.
+func (g *Graph) FreeDelays() []bool {
+	free, meets := make([]bool, len(g.Nodes)), g.Meetings()
+	// reaches marks the components that have such timers or lead to them, and races those that do so through a meeting.
+	reaches, races := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
+	for c := range slices.Backward(free) {
+		spec := &g.Components[c]
+		isDelay := spec.Delays && !spec.Steered
+		free[c], reaches[c] = isDelay && !races[c], reaches[c] || spec.Edge == shape.Inner && !spec.Plain && !isDelay
+		for from := range g.Before(c) {
+			reaches[from], races[from] = reaches[from] || reaches[c], races[from] || races[c] || meets[c] && reaches[c]
+		}
+	}
+	return free
+}
+
 // Timed marks the components that values can reach which stem from another's timers.
 func (g *Graph) Timed() []bool {
 	timed := make([]bool, len(g.Nodes))

@@ -72,11 +72,12 @@ func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c 
 	inQuestion := func(c int) bool {
 		return paused[c] && !grounded[c] && stops.IsPlaced(c) && !slices.Contains(stopped, c)
 	}
-	// A state's timers may empty it. A lasting pause holds up a plain delay's only on the way to a comparison.
+	// A state's timers may empty it. A lasting pause holds up a free delay's only on the way to a comparison.
 	if waits.Timers = nil; slices.ContainsFunc(piles, func(p pile) bool { return p.edge == graph.None }) {
 		stops.Lasting = stops.Paused
 		waits.Timers = stops.Find(r.speculative).Timers
-		maps.DeleteFunc(waits.Timers, func(c int, _ stall.Wait) bool { return !r.mayGrow(c) })
+		free := stops.Graph.FreeDelays()
+		maps.DeleteFunc(waits.Timers, func(c int, _ stall.Wait) bool { return !r.mayGrow(c, free[c]) })
 	}
 	stuck := r.spread(piles, grounded, func(p pile) bool { return !p.awaits(waits, inQuestion) })
 	var earliest stall.Wait
@@ -88,11 +89,11 @@ func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c 
 	return earliest.For, earliest.Begun
 }
 
-// mayGrow reports whether a swollen state is to take the values that its timers wait for. A delay's timers wait only for rivals.
+// mayGrow reports whether a swollen state is to take the values that its timers wait for. A free delay's timers wait only for rivals.
 // Any other's wait for its whole backlog, which could be any size once it is there, so the Body rather stays full than grows by over a quarter of its limit.
-func (r review) mayGrow(c int) bool {
+func (r review) mayGrow(c int, isFreeDelay bool) bool {
 	hasRoom := r.stored-r.limit.exempt-r.overflow.marks.Peak < r.limit.own()/4
-	return r.saved.Accounts[c].Timers > 0 && (hasRoom || r.saved.Graph.Components[c].Delays)
+	return r.saved.Accounts[c].Timers > 0 && (hasRoom || isFreeDelay)
 }
 
 // lasting returns, in order, the paused components that wait for more than backlogs which are being worked off.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
@@ -146,9 +145,7 @@ func TestNoTimerPassesAValueThatWouldMoveItInALastingPause(t *testing.T) {
 }
 
 func TestADelayPushesNoTimerPastAStuckValueInALastingPause(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has 1 ") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, `input "in" { type = int }; map "far" {; from = in; to = value;}; delay "late" {; from = far; for = "10s";};
 		debounce "it" {; from = [far, late]; for = "2s";}; output "out" { from = it }`)
 	o.lasting = true

@@ -114,9 +114,11 @@ type search struct {
 	Waits
 	log *ledger.Speculative
 	// sources has, for each component, a bit for each source that its values may stem from.
-	sources       []big.Int
-	reaches       []reach
-	joinsLater    []bool
+	sources    []big.Int
+	reaches    []reach
+	joinsLater []bool
+	// freeDelays is nil unless a pause is lasting.
+	freeDelays    []bool
 	funnels, ways []shape.Funnel
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
@@ -134,6 +136,9 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 	f := search{
 		Stops: s, log: log, sources: make([]big.Int, n), reaches: make([]reach, n), stuckRivals: map[int]stuck{},
 		joinsLater: beforeJoins(g), funnels: shape.Funnels(g.Components), ways: shape.Ways(g.Components),
+	}
+	if len(s.Lasting) > 0 {
+		f.freeDelays = g.FreeDelays()
 	}
 	for c := range n {
 		f.findSources(c)
@@ -283,11 +288,10 @@ func (f *search) shareASource(a, b int) bool {
 }
 
 // holdTimers has a component's timers wait for the earliest of what is stuck, which may move or cancel them. They go on if
-// the component has other sources to serve and leads to no comparison. Those of a plain delay, which nothing can cancel,
+// the component has other sources to serve and leads to no comparison. Those of a free delay
 // also do in a lasting pause, since they may be what makes room. See journal/bugs/timer-passes-its-cancel.md.
 func (f *search) holdTimers(c int, all []stuck) {
-	spec := &f.Graph.Components[c]
-	insists := !spec.Delays || spec.Steered
+	insists := f.freeDelays == nil || !f.freeDelays[c]
 	first := slices.IndexFunc(all, func(s stuck) bool {
 		return (insists || !f.lasts(s)) && (waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})

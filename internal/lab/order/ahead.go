@@ -106,7 +106,21 @@ func (j *Judge) maySkip(timer *call, stopped int) bool {
 // passesPause reports whether a pause is lasting, and a timer one that may then make room: a plain delay's, which no value can cancel.
 func (j *Judge) passesPause(timer *call, stopped int) bool {
 	described := &j.graph.Components[timer.component]
-	return described.Kind == "delay" && !described.Steered && j.Lasting[Pause{timer.epoch, stopped}]
+	return described.Kind == "delay" && !described.Steered && j.Lasting[Pause{timer.epoch, stopped}] && !j.pushesPast(timer.component, stopped)
+}
+
+// pushesPast reports whether a delay's values reach timers that one from a stopped component could cancel, by a way round the delay.
+func (j *Judge) pushesPast(delay, stopped int) bool {
+	round := map[int]bool{stopped: true}
+	for c, p := range j.parts {
+		for from := range j.graph.Before(c) {
+			round[c] = round[c] || round[from] && c != delay
+		}
+		if round[c] && p.upstream[delay] && p.timed && j.graph.Components[c].Kind != "delay" {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSkip holds a timer that went ahead to the rules on waiting, as any other, once its component takes what it has passed.
