@@ -10,10 +10,10 @@ A `sequence` with `cancel` likewise lost its own order to a watchdog behind it.
 
 **Fix.** The way that needs most order decides (`findFunnels`). The same holds for other timers in a full Body.
 
-**Cost.** Such a watchdog waits with the gate while a value is stuck, and so reports a silence only afterwards. To avoid that, give it a join of its own.
-In a full Body whose pause will not end, timers beside the gate still go on, and can now miss the other sources' values too.
+**Cost.** Such a watchdog waits with the gate while a value waits at the join, and so reports a silence only afterwards. To avoid that, give it a join of its own.
 
 **Tests.** `TestAWatchdogOnAnotherWayLetsNothingOvertakeInFrontOfAGate` and `TestAWatchdogBehindASequenceLetsNothingOvertakeItsCancel` failed before.
 
-**Still open.** Another independent tester (a model) showed that the watchdog waits even if no other source's value does, which it did not before this fix. The fix stays, since an alarm that is wrongly disarmed is worse than a late report of silence, which `why` explains.
-`passOn` would have to tell a join where values wait from one where they only would. That has not been tried. `TestAWatchdogBesideAGateReportsSilenceWhileOnlyAHostlessInputHasAValue` is marked to fail.
+**A second fix.** Another independent tester (a model) showed that the watchdog waits even if no other source's value does, which it did not before this fix. The fix stays, since an alarm that is wrongly disarmed is worse than a late report of silence, which `why` explains.
+A value in an input without a host now holds up no watchdog behind such a join. Only a value that does wait at the join does, since that would reset the watchdog.
+`TestAWatchdogBesideAGateReportsSilenceWhileOnlyAHostlessInputHasAValue` failed before, and 4,000 new seeds of the test of order pass.

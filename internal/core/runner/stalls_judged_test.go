@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
@@ -174,9 +173,7 @@ func TestAWatchdogBehindASequenceLetsNothingOvertakeItsCancel(t *testing.T) {
 }
 
 func TestAWatchdogBesideAGateReportsSilenceWhileOnlyAHostlessInputHasAValue(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the watchdog is silent") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, watchdogBesideGate)
 	o.without("tablet")
 	o.tellLater("tablet", "false")

@@ -106,6 +106,9 @@ type stuck struct {
 	edge int
 	// passable is set from a join on that was told to let others pass it.
 	passable bool
+	// unwatched is set once it has left an input without a host, for a join where all sources wait. Only a value that
+	// does wait there, and so is stuck itself, must keep a watchdog from firing.
+	unwatched bool
 }
 
 // search goes through a program's components, each after those that it reads.
@@ -273,7 +276,7 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 			}
 			wait := Wait{After: all[first].origin, For: all[first].cause}
 			if origin, waits := f.waitingFor(edge, &wait.After); waits && origin.Compare(&wait.After) > 0 {
-				wait.Begun, all = true, append(all, stuck{origin, wait.For, f.writer(edge), edge, all[first].passable})
+				wait.Begun, all = true, append(all, stuck{origin: origin, cause: wait.For, behind: f.writer(edge), edge: edge, passable: all[first].passable})
 			}
 			f.Values[edge] = wait
 		}
@@ -293,6 +296,9 @@ func (f *search) shareASource(a, b int) bool {
 func (f *search) holdTimers(c int, all []stuck) {
 	insists := f.freeDelays == nil || !f.freeDelays[c]
 	first := slices.IndexFunc(all, func(s stuck) bool {
+		if s.unwatched && f.ways[c] == shape.WatchedFunnel && f.Graph.Components[c].Kind == "watchdog" {
+			return false
+		}
 		return (insists || !f.lasts(s)) && (waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
@@ -332,8 +338,8 @@ func (f *search) isCutOff(c int, s stuck) bool {
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
-		behind            int
-		lasting, passable bool
+		behind                       int
+		lasting, passable, unwatched bool
 	}
 	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
@@ -341,10 +347,10 @@ func (f *search) passOn(c int, all []stuck) {
 		if f.isCutOff(c, s) {
 			s.behind = graph.None
 		} else if f.holdsAll(c, s) { // all of its sources now wait
-			s.behind = c
+			s.behind, s.unwatched = c, s.unwatched || s.behind == graph.None
 		}
 		s.passable = s.passable || f.Graph.Components[c].IfStuck == shape.Pass
-		if like := (likeness{s.behind, f.lasts(s), s.passable}); !seen[like] {
+		if like := (likeness{s.behind, f.lasts(s), s.passable, s.unwatched}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
 	}
