@@ -11,4 +11,7 @@ The new input had no value at the first deploy, so nothing was owed there, and t
 
 Disarming the prime in the runner would have needed no new field, but the plan does not say whether a connection is as old as the component.
 
-**Test.** `TestLaterDeploysJudgeNoWaitingValueByALaterSetting` failed before, for a gate and a combine, after one to three further deploys.
+**A second way.** A test of random new blocks and deploys, against a Body in which they ran at once, then failed for 4 of 600 seeds. A variable that had yet to run counted as changed in each later deploy, so a block that read it had its copy set back to the start value.
+A slot that has followed its source is now filled again only if this deploy, taken alone, would do so.
+
+**Tests.** `TestALaterDeployGivesNoReaderTheStartOfAVariableThatHasYetToRun` and `TestBlocksThatFirstRunDeploysLaterGiveWhatTheyWouldHaveAtOnce` show the second way. `TestLaterDeploysJudgeNoWaitingValueByALaterSetting` failed before, for a gate and a combine, after one to three further deploys.

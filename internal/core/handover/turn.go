@@ -139,6 +139,10 @@ func (change Change) TakeTurns(plan Plan) {
 			continue
 		}
 		part.InTurn = true
+		// A slot that follows its source needs nothing just because that has yet to run. All that it will emit is still to come.
+		part.Primes = slices.DeleteFunc(part.Primes, func(prime Prime) bool {
+			return change.Edit.Follows && prime.Kept && !prime.Acts && !part.inDebt(prime.Input) && own[c].prime(prime.Input) == nil
+		})
 		for i, prime := range part.Primes {
 			part.Primes[i].Again = part.inDebt(prime.Input) && own[c].prime(prime.Input) == nil
 		}

@@ -30,7 +30,7 @@ type Edit struct {
 	// Once leaves a kept slot as it is, if its value has passed a block that reads variables. Those may have changed since.
 	Once bool `json:"once,omitempty" since:"6"`
 	// Follows gives a component that has yet to run no present value on a connection that it had and is owed none on,
-	// since all that has come there since still waits for it.
+	// since all that has come there since still waits for it. Nor does it count as changed for the slots that follow it.
 	Follows bool `json:"follows,omitempty" since:"7"`
 	// ZoneRules is the TZif file of the Zone that its States have, so that every host migrates alike.
 	ZoneRules []byte `json:"zone_rules,omitempty" since:"5"`
