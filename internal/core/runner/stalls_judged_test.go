@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
 )
 
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
