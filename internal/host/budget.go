@@ -26,6 +26,8 @@ const (
 	// Large values and frames use all the room that they are given, so theirs goes by a budget of at most mostPooled.
 	mostPooled   = 512 << 20
 	arrearsShare = 8
+	// The timers of all Bodies may take 1/timersShare.
+	timersShare = 2
 	// A later Body's modules and calls may take 1/laterShare by default.
 	laterShare = 4
 	// leastCallBytes keeps ordinary calls going when modules have taken all of an allowance.
@@ -52,6 +54,8 @@ type budget struct {
 	stale atomic.Bool
 	// arrears is the part in which all Bodies catch up on large values.
 	arrears *semaphore.Weighted
+	// timers is what those of all Bodies may take, beside bytes.
+	timers credit.Account
 
 	// Only the survey uses these.
 	busy      int
@@ -64,6 +68,7 @@ func laterBytes() int64 { return machineBytes() / laterShare }
 
 func (b *budget) open() {
 	b.bytes, b.later = machineBytes()/budgetShare, laterBytes()
+	b.timers.Bytes = machineBytes() / timersShare
 	b.small = machineBytes() < smallBytes
 	b.look = make(chan struct{}, 1)
 	b.arrears = semaphore.NewWeighted(max(b.pooled()/arrearsShare, 2*shape.MaxValueBytes))
@@ -187,6 +192,11 @@ func (b *Body) callBytes() int64 {
 	if b.host.budget.small && b.Allowance().MemoryBytes == 0 {
 		return smallCallBytes
 	}
+	return b.besideModules()
+}
+
+// besideModules is what the allowance leaves beside the modules, or 0 if there is no bound.
+func (b *Body) besideModules() int64 {
 	allowance := b.memoryAllowance()
 	if allowance == 0 {
 		return 0

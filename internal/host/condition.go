@@ -115,7 +115,7 @@ func (l *MemberRun) declare() {
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
 		Memory: portion.memory, CallBytes: l.body.callBytes(), Hunger: found.hunger, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
-	condition.Allowed = l.allowed()
+	condition.Allowed, condition.TimerBytes, condition.Draw = l.allowed(), l.body.besideModules(), &l.draw
 	condition.Shared, condition.Crowded, condition.Ceiling = found.shared, found.crowded, h.ceiling()
 	condition.Outside, condition.Noticed, condition.MQTT = l.outside, l.noticed, l.body.servesMQTT.Load()
 	switch {

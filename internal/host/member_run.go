@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -64,6 +65,7 @@ type MemberRun struct {
 	leaving  bool
 	noticed  uint64
 	loans    loans
+	draw     credit.Draw
 }
 
 // newMemberRun may take long, and is not for the loop.
@@ -73,6 +75,7 @@ func newMemberRun(b *Body, m *mount) *MemberRun {
 		done:     make(chan struct{}),
 		places:   newBodyPlaces(),
 		loans:    loans{from: b.host.budget.arrears},
+		draw:     credit.Draw{From: &b.host.budget.timers},
 		channels: map[ident.Key]*transport.Channel{},
 	}
 	l.task.Owner = l
@@ -299,6 +302,7 @@ func (l *MemberRun) finish() {
 		l.contained(l.member.Stop)
 	}
 	l.loans.release(l.loans.bytes)
+	l.draw.Hold(0)
 	l.endpoint.Close()
 	l.body.publish(l.body.View(), l.body.Program(), nil)
 	l.member, l.edges = nil, nil

@@ -199,6 +199,9 @@ type Condition struct {
 	Memory credit.Memory `json:"-"`
 	// CallBytes bounds the memory that one call of a component may build. Zero means no bound.
 	CallBytes int64 `json:"-"`
+	// TimerBytes does so for all of the Body's timers, which also go by Draw, unless that is nil.
+	TimerBytes int64        `json:"-"`
+	Draw       *credit.Draw `json:"-"`
 	// Hunger says how much something other than its own work holds the host up.
 	Hunger lag.Hunger `json:"-"`
 	// Shared says that it has many busy Bodies, and Crowded that they all queue for a full machine or disk.

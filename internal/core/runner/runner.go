@@ -8,6 +8,7 @@
 package runner
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -119,6 +120,7 @@ type Runner struct {
 	ordering
 	priming
 	paging
+	timerRoom
 	overseer
 	testator
 	*draft
@@ -143,7 +145,7 @@ func New(config Config, start []byte) (*Runner, error) {
 		shared: map[int]*window{}, feeds: feeds{ownFeeds: map[uint64]*feed{}}, StepCredit: config.UnsavedBytes, Intake: roundBytes,
 	}
 	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
-	r.surprise = record.LastOrigin
+	r.surprise, r.timersMay = record.LastOrigin, math.MaxInt64
 	return r, r.readStart(start)
 }
 
@@ -196,6 +198,7 @@ func (r *Runner) runReady(from, to, share int) {
 		}
 		r.lull(r.units[c])
 		r.units[c].turn(share)
+		r.units[c].countTimers()
 		r.keepTime()
 	}
 	if from == 0 {

@@ -24,6 +24,7 @@ func (r *Runner) readStart(start []byte) error {
 			err = cmp.Or(err, r.units[c].inherit(left))
 			r.units[c].readState(&in)
 			r.units[c].takeOver(estate)
+			r.units[c].countTimers()
 			r.units[c].suspectSignedZero()
 			r.units[c].begun = r.units[c].begun || !r.units[c].hasFirstCall()
 		}

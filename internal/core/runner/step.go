@@ -267,5 +267,6 @@ func (r *Runner) addTimers(u *unit, part *record.Part) {
 		t.stored, t.dirty = t.set, false
 		u.tidyTimer(t)
 	}
+	u.countTimers()
 	u.dirtyTimers, part.TimerWrites = u.dirtyTimers[:0], r.buffer[start:]
 }

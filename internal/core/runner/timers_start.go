@@ -36,13 +36,14 @@ func (r *Runner) readTimers(in *wire.Reader) bool {
 		if wanted && !more {
 			u.endLoading()
 		}
+		u.countTimers()
 	}
 	r.awaitsPage = false
 	r.reviewPaging()
 	return in.Err() == nil
 }
 
-func (u *unit) wantsPage() bool { return u != nil && u.loading && len(u.unsorted) == 0 }
+func (u *unit) wantsPage() bool { return u != nil && u.loading && len(u.unsorted) == 0 && !u.halted }
 
 func (u *unit) endLoading() {
 	u.loading, u.lacksPages, u.lastLoaded = false, false, nil
@@ -63,6 +64,7 @@ func (r *Runner) askForPage() {
 	defer r.reviewPaging()
 	if c := slices.IndexFunc(r.units, (*unit).maySort); c >= 0 {
 		r.units[c].sortTimers()
+		r.units[c].countTimers()
 		return
 	}
 	question := wire.AppendUints(nil, briefing.AboutTimers)

@@ -55,6 +55,8 @@ type unit struct {
 	settled    bool
 	timers     map[string]*timer
 	timerBytes int // of their names
+	// timersHeld is their memory, as the Runner's sum has it.
+	timersHeld int64
 	// lastLoaded is the last that came, while it is loading.
 	lastLoaded *timer
 	savedDue   int64
@@ -93,6 +95,8 @@ type turnState struct {
 	loading, listing bool
 	// cramped is set while its next call needs more memory than the host allows.
 	cramped bool
+	// halted is set while the host has no room for timers, and isOusted if this unit's are to go.
+	halted, isOusted bool
 	// checksDue is set until it has held its first timer against savedDue.
 	checksDue bool
 	// signed is set until it has looked for state under a zero with a sign.
@@ -121,7 +125,7 @@ func (r *Runner) readsALiveJoin(c int) bool {
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
 
 func (u *unit) mayRun() bool {
-	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing && !u.cramped
+	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing && !u.cramped && !u.halted
 }
 
 // turn takes values and due timers: turnSteps' worth, and share bytes for each inlet, of those that are fed.

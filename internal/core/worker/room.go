@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
@@ -15,10 +16,18 @@ type cramp struct {
 }
 
 // Unable gives the reason for each component, by name, that has proved to need more memory than the host allows.
-func (w *Worker) Unable() map[string]string { return w.cramp.reasons }
+func (w *Worker) Unable() map[string]string {
+	reasons := map[string]string{}
+	maps.Copy(reasons, w.cramp.reasons)
+	for name, o := range w.timers.ousted {
+		reasons[name] = o.reason
+	}
+	return reasons
+}
 
 // ReviewRoom follows a Round, and reports whether Unable has changed. Another program, or more memory, gets a new try.
 func (w *Worker) ReviewRoom() (changed bool) {
+	changed = w.reviewTimers()
 	c, program, room := &w.cramp, w.member.Program(), w.member.Condition.CallBytes
 	if len(c.reasons) > 0 && (program == nil || program.Hash != c.program || room == 0 || room > c.bytes) {
 		c.reasons, changed = nil, true

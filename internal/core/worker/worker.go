@@ -44,6 +44,7 @@ type Worker struct {
 	estate     runner.Estate
 	lastCredit steps
 	cramp      cramp
+	timers     timerRoom
 	keeping    keeping
 	tracer     tracer.Tracer
 	// retried is the last program whose runner had a defect. A second may well come on every host, and must not stop the Body.
@@ -231,6 +232,7 @@ func (w *Worker) Round() (err error) {
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
 	w.runner.SetShare(w.member.Condition.Memory)
 	w.runner.SetCallRoom(w.member.Condition.CallBytes)
+	w.drawForTimers()
 	w.runner.Oversee(w.member.Now)
 	w.run()
 	w.awaitSteps()

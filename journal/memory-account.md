@@ -1,0 +1,38 @@
+# A host's memory for timers and deliveries
+
+Buffers and keyed state already went by a share of an eighth of the host's memory. Two things grew outside it, and each could kill a host: [timers](bugs/timers-escape-allow-memory.md), and [what waits for an MQTT subscriber](bugs/stalled-subscribers-fill-memory.md).
+Only the chosen designs were built. The others were weighed on paper.
+
+## Timers
+
+| Option | Verdict |
+|---|---|
+| Keep timers on disk, and only the next ones in memory | The best for users, since nothing would stop. It needs an index by time in the ledger, and each `SetTimer` could miss as a key does. |
+| Fail the value that sets one too many | The value would fail on one host and pass on another, and be lost to its rule. |
+| Have the leader refuse inputs | Values on their way, clocks and loops set timers too, and a host would still read all saved timers at its start. |
+| Keep the component, and only let its timers fire | A `debounce` must take earlier values before a timer fires, so it would wait in silence. |
+| Treat it as a call that has no room | Chosen. The host says that it cannot run the component, so the plan moves it, or refuses it with the reason. Nothing new is stored or sent. |
+
+A runner counts its timers after each turn and each page that it reads, so the sum passes the bound by no more than one of those. It gives up the components with the most, since the one that added the last timer may be a small rule.
+The bound is the lesser of the Body's allowance and its part in the host's account, which is half of the machine. A Body may hold four times what the account has left, as on a disk. So the largest Body stops first, and a neighbour still has room.
+
+A component gets a new try after a deploy, a larger allowance, or once an eighth more than it had is free. A try that fails has found a greater need, so the tries end.
+Meanwhile its values wait on disk, as for any component without a host, and its inputs are refused only at the Body's limit.
+
+The allowance bounds timers, and separately calls and buffers, so a Body that uses all three can have more than it in all. The collector's garbage comes on top.
+
+## Deliveries
+
+| Option | Verdict |
+|---|---|
+| Have the listener close connections when its memory is short | A burst to healthy subscribers would close them, and lose what clean sessions had. |
+| Write stalled messages to a file | It needs a bound of its own, wears a card, and some hosts have no disk. |
+| Send large messages in pieces | It would hold up nobody, but changes the link's protocol. |
+| Have the broker count what each listener holds, and wait | Chosen. The queues are on disk already, and the listener already reports what its sockets take. |
+
+Each connection may have 32 KiB of small messages without drawing, so ordinary traffic never waits for the pool. That is also as much as a listener writes without a report. A message that goes to many in one batch is in memory once, and draws once.
+
+Waiting alone would let eight dead devices without a keep-alive stop all large messages for good. So a connection is closed, with a report, if it holds some of the pool, has taken nothing for the broker's usual 30 s, and others wait.
+The first design counted only whole messages as progress. Ten frames that share a link of 1 MB/s would then all be closed just before they finished, again and again. So a listener also reports each second in which a socket has taken part of one.
+
+The pool has a fixed size, since the leader does not know the memory of a listener's host, and each Body that serves MQTT has its own. A new leader does not know what a listener still holds, so each election can add one pool's worth until those connections end.
