@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -66,6 +67,41 @@ func TestAHundredCamerasFitOnABoard(t *testing.T) {
 	if code := ConnectWire(t, h.Addr, &packets.Connect{}).Publish("picture", string(picture), false); code != 0 {
 		t.Errorf("a later picture got %#x", code)
 	}
+}
+
+// journal/bugs/stalled-subscribers-fill-memory.md
+func TestSubscribersThatStopReadingFitOnABoardAndLoseNothing(t *testing.T) {
+	testkit.Long(t)
+	if testkit.Raced {
+		t.Skip("the race detector multiplies a host's memory")
+	}
+	t.Setenv("GOMEMLIMIT", "112MiB")
+	h := OpenBrokerHosts(t, 1)[0]
+	frames, publisher := connectMany(t, h, 50), ConnectWire(t, h.Addr, &packets.Connect{})
+	picture := strings.Repeat("x", 4_000_000)
+	for i, frame := range frames {
+		frame.Subscribe(fmt.Sprint("frames/", i), 1)
+		for range 2 { // The kernel may have room for one.
+			if code := publisher.Publish(fmt.Sprint("frames/", i), picture, false); code != 0 {
+				t.Fatalf("a picture got %#x", code)
+			}
+		}
+	}
+	var all sync.WaitGroup
+	for i, frame := range frames {
+		all.Go(func() {
+			Must(t, frame.Conn.SetReadDeadline(time.Now().Add(2*time.Minute)))
+			for got := 0; got < 2; got++ {
+				packet, err := packets.ReadPacket(frame.Conn)
+				if err != nil || packet.Type != packets.PUBLISH || string(packet.Content.(*packets.Publish).Payload) != picture {
+					t.Errorf("frame %d lacks a picture: %v", i, err)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+	expectPeak(t, h, 200)
 }
 
 // journal/bugs/two-inputs-take-much-memory.md

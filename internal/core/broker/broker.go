@@ -147,7 +147,7 @@ func (b *Broker) LastWords(report string) []byte {
 func (b *Broker) Due() time.Duration {
 	due := min(b.timersDue, b.stepDue, b.pulseDue, b.sweepDue())
 	for _, l := range b.listeners {
-		due = min(due, l.due(), b.absenceDue(l))
+		due = min(due, l.due(), b.absenceDue(l), l.poolDue())
 	}
 	for _, s := range b.outputs {
 		if len(s.Port.chunks) > 0 && !s.Port.waits {
@@ -209,6 +209,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	b.sweepRetained()
 	b.store.effort = 0
 	b.takeEvents()
+	b.tendPools()
 	b.store.effort = 0
 	b.tendPorts()
 	b.store.effort = 0
@@ -343,7 +344,10 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		b.reply(s, brokerlink.PingResp, 0)
 	case brokerlink.Written:
 		r := wire.NewReader(e.Body)
-		s.written(r.Small())
+		weight := r.Small()
+		if b.repay(s, weight); weight > 0 { // Otherwise it is still in the middle of a large one.
+			s.widen()
+		}
 		b.wakeIfOwed(s)
 	default:
 		return false

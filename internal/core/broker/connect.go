@@ -54,6 +54,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	}
 	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s
 	s.unwritten, s.unsure, s.duplicate, s.movedAt, s.resubscribeBy = 0, 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
+	s.debt = debt{}
 	s.oweAll()
 	b.noteWill(s)
 	b.greetNewcomer(s)
@@ -146,6 +147,7 @@ func (b *Broker) disconnect(s *session, stranded bool) {
 	b.noteHeardAt(s)
 	next := s.Successor
 	s.Stranded, s.Successor, s.Since, s.LastListener = stranded, nil, b.now(), s.Fence.Listener
+	b.leavePool(s)
 	s.unplug()
 	b.touchTerms(s)
 	if stranded {

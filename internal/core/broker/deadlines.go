@@ -53,7 +53,7 @@ func (b *Broker) takeLapse(s *session, e brokerlink.Event) bool {
 	if ok && (lapse.Commanded || lapse.Cause == brokerlink.BehindRecalled) {
 		b.dropQuoting(s, lapse.Message, lapseCauses[lapse.Cause])
 	}
-	s.unwritten = max(0, s.unwritten-lapse.Weight)
+	b.repay(s, lapse.Weight)
 	if b.wakeIfOwed(s); lapse.Held {
 		b.takeReceipt(s, e.Packet)
 	} else if e.Packet != 0 {

@@ -72,6 +72,8 @@ func (b *Broker) advance(s *session) bool {
 		if !b.giveUpKept(s, &it) {
 			return false
 		}
+	case !b.hasMemory(s, &it):
+		return false
 	case b.mayStillRead(s, &it):
 		b.send(s, &it)
 	}
@@ -107,7 +109,7 @@ func (b *Broker) resend(s *session) {
 			s.setStage(i, released)
 			b.reply(s, brokerlink.PubRel, s.packetAt(i))
 		case sent | owed:
-			stopped = stopped || !b.canWrite(s) || !s.hasQuota() || !b.repeat(s, i, &it)
+			stopped = stopped || !b.canWrite(s) || !s.hasQuota() || !b.hasMemory(s, &it) || !b.repeat(s, i, &it)
 		}
 	}
 	s.land()
@@ -146,7 +148,7 @@ func (b *Broker) deliver(s *session, it *item, packet uint16, again bool) {
 	} else {
 		order.Message = it.message
 	}
-	if s.unwritten += it.weight(); order.IsFleeting() {
+	if b.draw(s, it); order.IsFleeting() {
 		s.unsure, s.listener.fleeting = s.unsure+1, s.listener.batches+1
 	}
 	b.order(s.listener, &order)

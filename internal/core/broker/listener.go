@@ -33,6 +33,7 @@ type listener struct {
 	sessions map[uint64]*session
 	// wide lists the connections that have a wide window.
 	wide []uint64
+	pool pool
 
 	// stream is nil while the listener is out of reach, as it has been since lostAt. That takes in the time for which
 	// earlier leaders missed it. waited is as much of it as is stored.
@@ -324,6 +325,7 @@ func (b *Broker) storeListener(l *listener) news {
 	b.store.note(listenerTable, numberKey(l.id), place)
 	l.news++
 	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers, batch}
+	l.pool.fresh = nil
 	l.orders, l.large, l.expiring, l.largeBytes, l.changed, l.delivers = nil, nil, nil, 0, false, false
 	return n
 }

@@ -45,11 +45,7 @@ func (b *Broker) replay(s *session, marker *item) (finished bool) {
 		return true
 	}
 	s.replayFrom, finished = b.matchRetained(marker.replay, s.replayFrom, func(topic string, stored []byte) bool {
-		hasRoom := b.hasRoom(s, marker.qos)
-		if hasRoom {
-			b.sendRetained(s, marker, topic, stored)
-		}
-		return hasRoom
+		return b.hasRoom(s, marker.qos) && b.sendRetained(s, marker, topic, stored)
 	})
 	if finished && s.Port != nil {
 		b.noteHeard(s, heard{Filter: marker.replay})
@@ -84,17 +80,22 @@ func (b *Broker) matchRetained(filter, from string, take func(topic string, stor
 }
 
 // sendRetained passes over a message that is newer than the subscription, since that follows in the session's queue.
-func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []byte) {
+// It returns false if the message must wait for memory.
+func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []byte) bool {
 	if len(stored) == 0 {
-		return
+		return true
 	}
 	if it, mark := b.store.readItem(stored); b.expired(&it) {
 		b.forgetRetained(topic, stored, &it)
 	} else if marker.covers(&it, hasMark(mark, s.passedOverMark())) && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, mark) {
+		if !b.hasMemory(s, &it) {
+			return false
+		}
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
 		it.arrived = marker.arrived
 		b.send(s, &it)
 	}
+	return true
 }
 
 // standsForRetained reports whether a message has replaced one that a replay may have yet to send. That happens once for each topic.

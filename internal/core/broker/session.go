@@ -108,6 +108,7 @@ type session struct {
 	listener *listener
 	// unwritten weighs the deliveries that the socket has not taken.
 	unwritten int
+	debt      debt
 	// unsure counts the fleeting deliveries in the batches that its listener has not settled.
 	unsure int
 	probe  probe

@@ -49,6 +49,7 @@ func (b *Broker) awaitYield(s *session) {
 	}
 	b.withdrawWill(s) // It was the host that failed, and the device is back already.
 	b.noteHeardAt(s)
+	b.leavePool(s)
 	l, left := s.listener, s.terms
 	if l != nil {
 		f := newSession(&b.store, b.newID())

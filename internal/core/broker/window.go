@@ -15,10 +15,9 @@ func (s *session) hasWindow() bool {
 	return s.unwritten < brokerlink.WindowBytes || s.unwritten < wideWindowBytes && slices.Contains(s.listener.wide, s.Fence.Conn)
 }
 
-// written takes the weight of deliveries that the socket has taken.
-func (s *session) written(weight int) {
+// widen follows the news that a socket has taken deliveries.
+func (s *session) widen() {
 	l := s.listener
-	s.unwritten = max(0, s.unwritten-weight) // an earlier term may have sent them
 	if s.waiting.count == 0 || slices.Contains(l.wide, s.Fence.Conn) {
 		return
 	}

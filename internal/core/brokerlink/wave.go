@@ -1,6 +1,7 @@
 package brokerlink
 
 import (
+	"bytes"
 	"iter"
 	"time"
 
@@ -135,7 +136,28 @@ func readBatch(data []byte) (b Batch, ok bool) {
 	for r.More() {
 		b.Large = append(b.Large, Large{ID: r.Uint(), Message: r.Bytes()})
 	}
+	b.detach(len(data))
 	return b, r.Err() == nil
+}
+
+// detach copies the lesser parts of a batch that has large messages, so that a socket which is slow to take one does not keep all in memory.
+func (b *Batch) detach(size int) {
+	if len(b.Large) > 0 {
+		b.Orders = bytes.Clone(b.Orders)
+	}
+	for i := range b.Large {
+		if large := &b.Large[i]; len(large.Message) < size-size/8 {
+			large.Message = bytes.Clone(large.Message)
+		}
+	}
+}
+
+// Detached returns an order that can wait without keeping its batch in memory.
+func (o Order) Detached() Order {
+	if o.Identifiers, o.Codes = bytes.Clone(o.Identifiers), bytes.Clone(o.Codes); o.Large == 0 {
+		o.Message = bytes.Clone(o.Message)
+	}
+	return o
 }
 
 // each yields the orders, each delivery with its Message.

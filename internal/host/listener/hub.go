@@ -89,6 +89,8 @@ type channel struct {
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
 	acks   acks
+	// behind is set while its writer waits for the socket.
+	behind atomic.Bool
 	// closed is set, under that lock too, once its Close is on its way.
 	closed bool
 	// pinged is when the client connected, or a ping last went on to the broker. Only the reader uses it.
@@ -273,6 +275,9 @@ func (h *hub) Obey(order brokerlink.Order) {
 		ch.part()
 	case expires(order):
 		order.Due += nonblock.Uptime()
+	}
+	if ch.behind.Load() {
+		order = order.Detached()
 	}
 	if ch.orders = append(ch.orders, order); len(ch.orders) == 1 {
 		ch.stir()

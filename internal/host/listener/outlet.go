@@ -81,9 +81,11 @@ func (o *outlet) step() {
 			return
 		}
 	}
+	o.ch.behind.Store(true)
 	go func() {
 		defer o.job.Wake()
 		defer o.busy.Unlock()
+		defer o.ch.behind.Store(false)
 		o.writeRest(err)
 	}()
 }

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 // errEnded means that the last packet of a connection has been encoded.
@@ -17,6 +20,9 @@ var errEnded = errors.New("the broker has ended the connection")
 
 // sharedPayloadBytes is the size from which a payload is written from the memory that all its receivers share.
 const sharedPayloadBytes = 16 << 10
+
+// progressGap is the least time between two reports on one payload.
+const progressGap = time.Second
 
 // maxHeadBytes is more than a PUBLISH adds to its message, other than for subscription identifiers.
 const maxHeadBytes = 32
@@ -54,13 +60,30 @@ func (w *writer) flush(payload []byte) (err error) {
 		w.sinceFleeting.Add(int64(w.out.Len() + len(payload)))
 	}
 	w.fleeting = false
-	for _, part := range [...][]byte{w.out.Bytes(), payload} {
-		if len(part) > 0 && err == nil { // WebSocket would make a message of an empty one.
-			_, err = w.conn.out.Write(part)
+	if w.out.Len() > 0 { // WebSocket would make a message of an empty one.
+		_, err = w.conn.out.Write(w.out.Bytes())
+	}
+	if w.out.Reset(); err != nil || len(payload) == 0 {
+		return err
+	}
+	return w.writePayload(payload)
+}
+
+// writePayload tells the broker of its progress if that is slow, so that the client is not taken for one that has stopped reading.
+func (w *writer) writePayload(payload []byte) error {
+	toldAt := nonblock.Uptime()
+	for part := range slices.Chunk(payload, brokerlink.WindowBytes) {
+		if _, err := w.conn.out.Write(part); err != nil {
+			return err
+		}
+		if now := nonblock.Uptime(); now-toldAt >= progressGap {
+			if err := w.send(brokerlink.Written, 0, wire.AppendUints(nil, 0)); err != nil {
+				return err
+			}
+			toldAt = now
 		}
 	}
-	w.out.Reset()
-	return err
+	return nil
 }
 
 func (w *writer) obey(o *brokerlink.Order) error {

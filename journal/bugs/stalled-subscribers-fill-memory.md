@@ -1,0 +1,20 @@
+# MQTT subscribers that stopped reading filled a host's memory
+
+**Found by** an independent tester (a model), at the limits.
+
+**How it showed.** 200 devices each got one message of 3 MB, and stopped reading. A host with 256 MiB held 675 MiB.
+
+**Cause.** A connection's window let it have one message of any size on its way, and nothing bounded the sum of the windows.
+Reading found a second cause: a delivery that waited kept the whole of its batch in memory, which can be 12 MiB.
+
+**Fix.** Deliveries [draw on a pool](../memory-account.md#deliveries) of 32 MiB for each listener, and wait in their queues on disk while it is empty. A delivery that must wait at the listener is copied out of its batch.
+
+**Tests.** `TestDeliveriesWaitForTheMemoryOfTheirListener` and `TestOnlyStalledSubscribersThatKeepOthersWaitingAreClosed` failed before, and so did `TestSubscribersThatStopReadingFitOnABoardAndLoseNothing` on a real host. `TestTheBrokerHearsThatASlowClientStillReads` covers slow readers.
+
+## Large messages wait (open)
+
+While stalled subscribers hold the whole pool, a message of over 32 KiB waits for it, though its own subscriber reads. The wait is up to 30 s for each 32 MiB of stalled deliveries ahead of it, or less if keep-alives end those connections.
+That takes at least eight stalled subscribers with different messages. Smaller messages go on, unless they are behind a large one for the same client.
+
+The cure is to send a large message over the link in pieces, as its socket takes them. That changes the link's protocol, and was not built.
+`TestStalledSubscribersHoldUpNoLargeMessageOfAnother` is marked to fail.
