@@ -60,6 +60,7 @@ today's are in [performance](../docs/performance.md).
 | [Blobs](blobs.md) | Large values are beside the log. They replaced [parcels](large-values.md). |
 | [Slow values](slow-values.md) | Long calls run apart from the loop. |
 | [Going wide](going-wide.md) | Every limit is run. |
+| [Memory for timers and deliveries](memory-account.md) | Both draw on the host before they grow, and what has no room waits on disk. |
 | [Memory under a backlog](backlog-memory.md) | Only lookups fill the cache, and a growing backlog keeps checkpoints small. |
 | [Large state](large-state.md) | A real cache, and checkpoints that grow. |
 | [The log store](log-store.md) | Segment files, not Pebble. |
