@@ -58,6 +58,7 @@ func (u *streamClient) flushIfLocal() {
 
 // openLeader returns the leader of the highest term if it takes leader streams, or is about to.
 // To hang up on that one while the gateway still holds its work would only send all of it twice, and cost a plan.
+// A blind holder always waits, since the leader may have to supply it before it can open.
 func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 	p = m.peers.Leading()
 	switch l := m.leader; {
@@ -66,7 +67,7 @@ func (m *Member) openLeader() (p *peers.Peer, term uint64) {
 		if l.IsOpen() {
 			return m.peers.Me, l.Term()
 		}
-	case p != nil && (p.Greeting.Open || !m.local.Due(max(p.LedAt+timing.OpenWait(p.RoundTrip(m.local.Now)), m.gateway.Deadline()))):
+	case p != nil && (p.Greeting.Open || m.blind() || !m.local.Due(max(p.LedAt+timing.OpenWait(p.RoundTrip(m.local.Now)), m.gateway.Deadline()))):
 		return p, p.Greeting.Leading
 	}
 	return nil, 0
@@ -132,8 +133,8 @@ func (m *Member) receiveFromLeader(p *peers.Peer, in *wire.Reader) {
 	}
 	next, intact := to.Accept(number)
 	for next && intact && in.More() && m.streamClient.leaderStream == to {
-		m.streamClient.welcomed = true
 		kind, number, payload := to.Next(in)
+		m.streamClient.welcomed = m.streamClient.welcomed || kind != msg.DownShelf // That may come before the opening.
 		if kind == msg.DownChunk || kind == msg.DownFeed {
 			m.countArrived(to.ChunkBytes(payload))
 		}

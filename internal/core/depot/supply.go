@@ -122,9 +122,8 @@ func (s *Supply) Outdated(saved *ledger.Ledger) bool {
 	return s.saved != nil && s.secret != saved.View.BlobSecret()
 }
 
-// Poll moves the blobs along, and returns what a holder at home would have said of its own.
-func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings {
-	m := s.home.member
+// follow moves the shipments along, and reports whether the listing has been compared with the saved state.
+func (s *Supply) follow(saved *ledger.Ledger) bool {
 	if s.replicaID != 0 && saved.View.Retired(s.replicaID) {
 		s.forget()
 	}
@@ -132,10 +131,25 @@ func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings
 		s.saved, s.secret, s.lacking, s.moved = saved, secret, saved.Blobs(), true
 		s.recognise(saved)
 	}
-	if s.saved == nil {
+	s.shipping = slices.DeleteFunc(s.shipping, func(f *file) bool { return !s.advance(f, saved) })
+	return s.saved != nil
+}
+
+// PollBase is Poll for a leader that is not open, and so may not know all that earlier ones have counted on.
+// It supplies what the next base needs, and drops no file that the holder has had whole.
+func (s *Supply) PollBase(saved *ledger.Ledger) {
+	if s.follow(saved) {
+		s.pursueGoal(saved, 0)
+		s.flush()
+	}
+}
+
+// Poll moves the blobs along, and returns what a holder at home would have said of its own.
+func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings {
+	m := s.home.member
+	if !s.follow(saved) {
 		return s.unlisted(saved)
 	}
-	s.shipping = slices.DeleteFunc(s.shipping, func(f *file) bool { return !s.advance(f, saved) })
 	h := msg.Holdings{ReplicaID: s.replicaID, Reserved: s.shipReserved(saved)}
 	matched := m.Replica.Matched(s.replicaID)
 	s.pursueGoal(saved, matched)

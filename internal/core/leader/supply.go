@@ -20,6 +20,10 @@ type shelfItem struct {
 // Supply keeps a blind holder's blobs up with the saved state, and answers for that holder as one at home does for itself.
 // The depot must know of all the blobs that this state has gained.
 func (l *Leader) Supply(home *depot.Home, ownMissing msg.Missing) {
+	if !l.IsOpen() {
+		l.supplyEarly(home)
+		return
+	}
 	i := slices.IndexFunc(l.servers, func(link *streamServer) bool { return link.Peer.Blind })
 	if i < 0 || l.broken {
 		home.EndSupply()

@@ -64,13 +64,16 @@ func (r *Replica) outdated(u *upload) bool {
 	return u.next != nil && !u.next.sends && (u.next.givenUp || u.secret != r.ledger.View.BlobSecret())
 }
 
-// opensOnlyWithBase reports whether this leader needs the blind replica for its first entry. No blob is supplied until that is saved.
+// earlySupplyVersion is the first whose blind holders keep their streams to a leader that is not open.
+const earlySupplyVersion = 7
+
+// opensOnlyWithBase reports whether this leader needs the blind replica for its first entry, and cannot supply blobs until that is saved.
 // Holders at home that are in reach count, unless they have let a resumeTime pass.
 func (r *Replica) opensOnlyWithBase(late bool) bool {
 	atHome := func(replicaID uint64) bool {
 		return replicaID == r.meta.replicaID || replicaID != r.sealing.to && r.Owner.Reaches(replicaID)
 	}
-	return r.ledger.Term != r.leading && (late || !r.ledger.View.Holders.Majority(atHome))
+	return r.ledger.View.Version < earlySupplyVersion && r.ledger.Term != r.leading && (late || !r.ledger.View.Holders.Majority(atHome))
 }
 
 // awaitBlobs follows the making of an upload's image. A first base replaces nothing, and so need not wait.

@@ -97,6 +97,8 @@ type restorer struct {
 	// count is that restore's, and program the size of its source.
 	count   uint64
 	program int
+	// remarks is how much noise the last deploy has had.
+	remarks int
 }
 
 // restore reads an image of the drive, and so leaves the run as it was.
@@ -167,16 +169,16 @@ func (r *restorer) savedBeat() (n uint64) {
 	return n
 }
 
-func runRestores(config Config) Result {
+func runRestores(config Config, faults func(*restorer)) Result {
 	config.adjust = func(w *world) {
 		w.light, w.withDevices, w.crowd = true, false, 0
 		w.tuning = body.Tuning{Senders: 1, PieceBytes: 1 << 10, CheckpointBytes: 2 << 10, KeptLogBytes: 1, ChunkBytes: 4 << 10}
 		w.expectRemote()
 	}
-	return runStory(config, func(*world) story { return story{RestoreStory, 2, 2, (*world).restoreAtRandom} })
+	return runStory(config, func(*world) story { return story{RestoreStory, 2, 2, func(w *world) { w.restoreAtRandom(faults) }} })
 }
 
-func (w *world) restoreAtRandom() {
+func (w *world) restoreAtRandom(faults func(*restorer)) {
 	w.must(w.kinds.Add(component.Kind{Name: "scribe", Standard: true, Unbounded: true, Build: func(b component.Builder) component.Processor {
 		b.From()
 		return scribe{component.Keeps[[]byte](b)}
@@ -186,15 +188,7 @@ func (w *world) restoreAtRandom() {
 	home := without(w.members(), r.remote)
 	w.draining, w.outsidePromises = true, true
 	w.review()
-	remarks := 0
-	deploy := func() {
-		program, err := w.extend(w.first, fmt.Sprintf("%s# %s\n", scribeBranch, hex.EncodeToString(noise(uint64(remarks), remarks))))
-		w.must(err)
-		saved := false
-		w.command(record.Command{Deploy: &record.Deploy{Program: program}}, func(record.Result) { saved = true })
-		w.await("the deploy", settleLimit, func() bool { return saved })
-	}
-	deploy()
+	r.deploy()
 	w.wait(3 * time.Second)
 	over := false
 	w.every(time.Second, func() {
@@ -203,23 +197,36 @@ func (w *world) restoreAtRandom() {
 		}
 	})
 	widen := r.remote.unreliable(w.impair(home, []*machine{r.remote}, thinning))
+	faults(r)
+	last := r.savedBeat()
+	w.await("the sealed copy to advance", settleLimit, func() bool { return slices.Min(r.had[:]) > last && r.program > r.remarks })
+	over = true
+	widen()
+}
+
+func (r *restorer) deploy() {
+	program, err := r.extend(r.first, fmt.Sprintf("%s# %s\n", scribeBranch, hex.EncodeToString(noise(uint64(r.remarks), r.remarks))))
+	r.must(err)
+	saved := false
+	r.command(record.Command{Deploy: &record.Deploy{Program: program}}, func(record.Result) { saved = true })
+	r.await("the deploy", settleLimit, func() bool { return saved })
+}
+
+func (r *restorer) randomFaults() {
+	home := without(r.members(), r.remote)
 	for range 5 {
-		switch w.wait(w.between(0, 4*time.Second)); w.random.IntN(5) {
+		switch r.wait(r.between(0, 4*time.Second)); r.random.IntN(5) {
 		case 0:
-			remarks += 60 << 10
-			deploy()
+			r.remarks += 60 << 10
+			r.deploy()
 		case 1: // A change of readers calls for a base.
-			settings := w.newest.Settings
-			settings.BackupKey = pick(&w.timeline, backupKey, "")
-			w.command(record.Command{Settings: &settings}, func(record.Result) {})
+			settings := r.newest.Settings
+			settings.BackupKey = pick(&r.timeline, backupKey, "")
+			r.command(record.Command{Settings: &settings}, func(record.Result) {})
 		default:
-			back := w.kill(pick(&w.timeline, r.remote, home[0], home[1]))
-			w.wait(w.between(0, 10*time.Second))
+			back := r.kill(pick(&r.timeline, r.remote, home[0], home[1]))
+			r.wait(r.between(0, 10*time.Second))
 			back()
 		}
 	}
-	last := r.savedBeat()
-	w.await("the sealed copy to advance", settleLimit, func() bool { return slices.Min(r.had[:]) > last && r.program > remarks })
-	over = true
-	widen()
 }

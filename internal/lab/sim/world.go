@@ -177,7 +177,7 @@ func Run(config Config) Result {
 		return runOrder(config)
 	}
 	if config.Story == RestoreStory {
-		return runRestores(config)
+		return runRestores(config, (*restorer).randomFaults)
 	}
 	return runStory(config, (*world).chooseStory)
 }
