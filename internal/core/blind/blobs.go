@@ -18,7 +18,7 @@ func BlobName(secret seal.Secret, id blob.ID) blob.ID {
 
 // SealBlob is slow for a large blob, and belongs off the loop.
 func SealBlob(secret seal.Secret, data []byte) blob.Blob {
-	name, sealed := secret.SealBlob(data)
+	name, sealed := secret.SealBlob(make([]byte, 0, len(data)+seal.BlobOverhead+sumBytes), data)
 	sum := checksum(name, sealed)
 	sealed = append(sealed, sum[:]...)
 	return blob.Blob{ID: blob.ID{Hash: name, Size: len(sealed)}, Data: sealed}

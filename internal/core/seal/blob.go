@@ -24,11 +24,11 @@ func (s Secret) Name(hash ident.Hash) ident.Hash {
 	return ident.Hash(derive(s[:], "blob's name", hash[:]))
 }
 
-// SealBlob returns a blob's name and its sealed bytes, which are the same every time.
+// SealBlob returns a blob's name, and appends to dst its sealed bytes, which are the same every time.
 // It hashes the blob itself, so that no key ever seals two texts, and one nonce does for all.
-func (s Secret) SealBlob(data []byte) (name ident.Hash, sealed []byte) {
+func (s Secret) SealBlob(dst, data []byte) (name ident.Hash, sealed []byte) {
 	hash := ident.Sum(data)
-	return s.Name(hash), s.cipherFor(hash).Seal(nil, padded(nil), data, nil)
+	return s.Name(hash), s.cipherFor(hash).Seal(dst, padded(nil), data, nil)
 }
 
 // OpenBlob returns the blob with this hash.

@@ -179,7 +179,7 @@ func TestAudiences(t *testing.T) {
 func TestABlobNeedsItsHashAndTheSecret(t *testing.T) {
 	secret, other := DrawSecret(chance(1)), DrawSecret(chance(2))
 	hash := ident.Sum(text)
-	name, sealed := secret.SealBlob(text)
+	name, sealed := secret.SealBlob(nil, text)
 	if name != secret.Name(hash) || name == hash || name == other.Name(hash) || len(sealed) != len(text)+BlobOverhead {
 		t.Errorf("sealed as %v, %q", name, sealed)
 	}
