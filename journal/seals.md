@@ -91,7 +91,7 @@ An independent reviewer (a model) read the rules on keys, large values and messa
 | A snapshot [ended a dispute](bugs/copy-ends-a-dispute.md) between the two at home. | The log is sent in its place. |
 | A new base trimmed the log under `backup`, which failed once in 36 copies under load, with "unexpected EOF". | The log is kept while a copy is read. All of 112 then succeeded. |
 
-Between a change of the backup key and the next base, the copy opens only with both keys, and `recover` now says so. Nothing shows when that time is over.
+Between a change of the backup key and the next base, the copy opens only with both keys, and `recover` now says so. From version 7 the earlier keys are [wrapped again](bugs/new-key-never-opens-the-copy.md), so that lasts a few round trips.
 The reviewer also saw that a holder which lies could stop a Body, [as it could](blind-holder.md#false-greetings).
 
 These passed on real hosts: recovery from 35 copies that were taken through six kills, a full disk at the co-op, and three homes on one host. So did 40 simulated seeds that changed `holders` amid faults, and three that seated the holder after a thin snapshot.

@@ -143,6 +143,8 @@ func (r *Replica) receiveBlindly(from uint64, data []byte) {
 		r.receiveSealed(from, &in)
 	case kindBasePart:
 		r.receiveBasePart(from, &in)
+	case kindRewrapped:
+		r.receiveRewrapped(from, &in)
 	case kindAskPiece:
 		r.receiveAsk(from, &in)
 	case kindAskCommitted:

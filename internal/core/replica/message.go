@@ -28,6 +28,9 @@ const (
 	// These are for segments, from version 6 on.
 	kindAskSegments
 	kindSegments
+	// These are to and from a blind replica, from version 7 on.
+	kindRewrapped
+	kindEnvelopes
 )
 
 // IsBallot reports whether a message asks for a vote, or answers that.

@@ -90,3 +90,25 @@ func TestABlindReplicaThatStartsOverGivesItsLastBase(t *testing.T) {
 		t.Errorf("a replica that can read gave %v", err)
 	}
 }
+
+// See journal/bugs/new-key-never-opens-the-copy.md.
+func TestANewReaderOpensACopyThatGetsNoBase(t *testing.T) {
+	c := newTrio(t)
+	c.at(server).Ledger().View.Version = rewrapVersion
+	noBase := func(_, _ uint64, message []byte) bool { return message[0] != kindBasePart }
+	const changes = 2*rewrapsAtOnce + 1
+	for i := range uint64(changes) {
+		c.propose(server, c.at(server).Ledger().Encode(record.Command{Update: &record.Update{Name: "laptop", SealKey: openerOf(10 + i).Reader()}}))
+		c.run(func(from, to uint64, message []byte) bool {
+			return noBase(from, to, message) && (message[0] != kindEnvelopes || i == changes-1)
+		})
+	}
+	c.propose(server)
+	c.run(noBase)
+	copied := c.at(coop).SealedCopy()
+	defer copied.Close()
+	testkit.Must(t, unsealWith(copied, openerOf(10+changes-1)))
+	if err := unsealWith(copied, openerOf(laptop)); !errors.Is(err, seal.ErrNoKey) {
+		t.Errorf("a former reader got %v", err)
+	}
+}

@@ -41,6 +41,8 @@ type sealing struct {
 	to         uint64
 	toldKey    *seal.Key
 	toldHeight uint64
+	// rewrapping is set once it has been asked for its envelopes, since toldKey changed.
+	rewrapping bool
 	stock      stock
 	// room is its SealedRoom, or 0.
 	room   int64
@@ -62,7 +64,7 @@ func ForBlind(message []byte) bool {
 	case kindRaft:
 		kind := pb.MessageType(in.Uint())
 		return kind == pb.MsgVote || kind == pb.MsgHeartbeat
-	case kindCover, kindSealed, kindBasePart, kindAskPiece, kindAskCommitted:
+	case kindCover, kindSealed, kindBasePart, kindRewrapped, kindAskPiece, kindAskCommitted:
 		return true
 	}
 	return false
@@ -95,6 +97,7 @@ func (r *Replica) cover(to uint64) {
 	if s.toldKey == s.key && s.toldHeight == v.Height {
 		return
 	}
+	s.rewrapping = s.rewrapping && s.toldKey == s.key
 	s.toldKey, s.toldHeight = s.key, v.Height
 	outline := wire.MustJSON(blind.Outline(v, r.Random))
 	message := s.order.append(append(r.Owner.Message(64+len(s.envelope)+len(outline)), kindCover))
@@ -151,6 +154,8 @@ func (r *Replica) receiveFromBlind(from uint64, data []byte) {
 		r.Reconnected(from)
 	case kindBaseAck:
 		r.receiveBaseAck(from, &in)
+	case kindEnvelopes:
+		r.receiveEnvelopes(from, &in)
 	case kindLogPiece, kindBasePiece:
 		if f := r.fetch; f != nil && f.from == from {
 			f.piece = data
@@ -192,6 +197,7 @@ func (r *Replica) pollSealing(now time.Duration) (next time.Duration) {
 		return never
 	case r.Owner.Reaches(s.to):
 		r.cover(s.to)
+		r.beginRewrap()
 	}
 	return r.pollUpload(now)
 }

@@ -43,6 +43,22 @@ func (r *Ring) Add(e Envelope) error {
 	return nil
 }
 
+// Rewrap returns an envelope of the same key for another audience. The member must be able to open the first.
+func Rewrap(body ident.Body, e Envelope, own Opener, to Audience) (Envelope, error) {
+	id, ok := e.ID()
+	if !ok {
+		return nil, ErrDamaged
+	}
+	secret, err := e.unwrap(body, own, nil)
+	if err != nil {
+		return nil, err
+	}
+	if keyFrom(body, secret).id != id {
+		return nil, ErrDamaged
+	}
+	return wrap(body, id, secret, to), nil
+}
+
 // Open returns what was sealed under a label.
 func (r *Ring) Open(at Label, sealed []byte) ([]byte, error) {
 	id, ok := KeyOf(sealed)
