@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 // These tests are for journal/bugs/waiting-action-mixes-programs.md.
@@ -225,4 +226,26 @@ func TestADeployAsksBeforeAFileWrapsLinesThatWereMadeBare(t *testing.T) {
 	o := newOwner(t, fmt.Sprintf(source, "line = value;"))
 	o.tellLater("in", `"a"`)
 	o.asks(fmt.Sprintf(source, ""), "it")
+}
+
+func TestActionsOfVersion6OutlastTheRiseAndAskBeforeTheirHeadersChange(t *testing.T) {
+	var got string
+	server := rig.Serve(t, func(_ http.ResponseWriter, r *http.Request) { got = r.URL.String() + " " + r.Header.Get("X-Door") })
+	const rest = `input "in" { type = int }; variable "unit" { start = "ml" };`
+	source := rest + `http "it" {; from = in; url = "` + server.URL + `/a"; query = { unit = unit }; headers = { "X-Door" = "garage" };}`
+	o := newOwner(t, rest)
+	former, err := program.Dialect{Language: 6}.Compile("it.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
+	o.must(err)
+	former.Edit, err = program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}.Edit(former, o.kinds, false)
+	o.must(err)
+	former.Edit.From = o.saved.Graph.Hash
+	o.replace(former)
+	o.tellLater("in", "1")
+	for _, to := range []string{"/a", "/b"} {
+		source = strings.Replace(source, "/a", to, 1)
+		o.asks(strings.Replace(source, "garage", "front", 1), "it")
+		if asked, err := o.confirm(source), o.act(t, "it"); asked || err != nil || got != to+"?unit=ml garage" {
+			t.Errorf("for %s, asked is %v, the error %v and the request %q", to, asked, err, got)
+		}
+	}
 }
