@@ -47,7 +47,7 @@ That stopped the late command over TCP, TLS and WebSocket, and reset no healthy 
 **Wrong guess.** We took a reset for an ordinary lost connection, which costs only time. It also ends a clean session, and discards all progress on the bytes ahead of the command.
 
 **The fix.** From version 7, a delivery with an expiry is written only to a socket whose earlier bytes are all acknowledged, and is dropped unwritten if it expires first. That costs no connection, so a slow link keeps its progress.
-Its write takes up to 16 KiB of what is ready with it, and nothing follows until the client's machine has that. If it expires first, the host resets the connection, and the broker reports it as in doubt, with its value.
+Its write takes up to 16 KiB of what is ready with it, but ends with the last delivery that expires, and nothing follows until the client's machine has that. If it expires first, the host resets the connection, and the broker reports it as in doubt, with its value.
 The host knows that it never wrote the later deliveries, and gives them back. The broker puts them in front of the queue, and keeps the session as it does after a lost host, even a clean one. The will waits as long as the keep-alive would have made it.
 
 | Option | Why not, on paper |
@@ -61,7 +61,7 @@ The host knows that it never wrote the later deliveries, and gives them back. Th
 On loopback, a flood of commands to one subscriber went from 129,000, 146,000 and 120,000 a second to 116,000, 141,000 and 103,000. A single command took 0.6 to 0.8 ms before, and 0.5 to 0.9 after.
 Messages without an expiry that shared the recalled write are in doubt, and are reported if the session is clean. A held message at QoS 0 that has an expiry is dropped, with a report.
 
-**Limits.** A write that was made in time has 200 ms for its acknowledgement, since a kernel resends nothing sooner. A paused host resets nothing, and what the client's machine has taken cannot be recalled.
+**Limits.** A write that was made in time has a round trip and 200 ms for its acknowledgement, since only then does the kernel resend it. So a link that returns just then can deliver it that much late. A paused host resets nothing, and what the client's machine has taken cannot be recalled.
 
 **Tests.** `TestACommandExpiresBehindItsSubscribersDeadLink` and `TestACommandThatExpiresBehindEarlierBytesCostsNoConnection` failed before, and also have both faults of the fix that lost.
 `TestASessionKeepsWhatWasNotWrittenBehindARecalledCommand` and `TestFreshCommandsAmongOtherMessagesAllArriveInOrder` guard the other side.

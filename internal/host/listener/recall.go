@@ -31,8 +31,8 @@ type recall struct {
 	watched []brokerlink.Order
 	writing bool
 	// timer ends the watch at due.
-	timer *time.Timer
-	due   time.Duration
+	timer        *time.Timer
+	due, wroteAt time.Duration
 	// overdue is set once that has reset the connection, and ended once it is no longer read.
 	overdue, ended bool
 	// onAddress is set while the connection must not outlast the Body's address. resets says whether a close would now reset it.
@@ -61,17 +61,23 @@ func (o *outlet) writable() int {
 	case !o.isClear(true):
 		return first
 	}
-	count := 1
-	for bytes := brokerlink.Weight(len(o.orders[0].Message)); count < len(o.orders); count++ {
-		if bytes += brokerlink.Weight(len(o.orders[count].Message)); bytes > watchedBytes {
+	count := sharesAWrite(o.orders)
+	if count <= first || !o.watch(o.orders[:count]) {
+		return first
+	}
+	return count
+}
+
+// sharesAWrite counts the first orders that fit in a watched write. It leaves out the last deliveries if they do not expire, since a reset would put them in doubt.
+func sharesAWrite(orders []brokerlink.Order) (count int) {
+	bytes := 0
+	for i, order := range orders {
+		if bytes += brokerlink.Weight(len(order.Message)); i > 0 && bytes > watchedBytes {
 			break
 		}
-	}
-	if count <= first {
-		return first
-	}
-	if !o.watch(o.orders[:count]) {
-		return first
+		if expires(order) || count == i && count > 0 && order.Kind != brokerlink.Deliver {
+			count = i + 1
+		}
 	}
 	return count
 }
@@ -139,7 +145,7 @@ func (c *conn) hasArrivedLocked() bool {
 	return true
 }
 
-// watch comes just before a write. One that is made in time has until the kernel could resend it, since a working link may be slow to acknowledge.
+// watch comes just before a write.
 func (c *conn) watch(orders []brokerlink.Order) (may bool) {
 	r, now := &c.recall, nonblock.Uptime()
 	r.mu.Lock()
@@ -150,9 +156,10 @@ func (c *conn) watch(orders []brokerlink.Order) (may bool) {
 	r.watched, r.writing, r.due = slices.Clone(orders), true, timing.Never
 	for _, o := range orders {
 		if expires(o) {
-			r.due = min(r.due, max(o.Due, now+timing.ResendMargin))
+			r.due = min(r.due, o.Due)
 		}
 	}
+	r.wroteAt = now
 	if c.lingerLocked(); r.timer == nil {
 		r.timer = time.AfterFunc(timing.Never, c.review)
 	}
@@ -167,12 +174,14 @@ func (c *conn) wrote() {
 	c.recall.writing = false
 }
 
-// review resets the connection if the watched write is overdue.
+// review resets the connection if the watched write is overdue. One that was made in time has until the kernel could
+// resend it, since a working link takes a while to acknowledge.
 func (c *conn) review() {
 	r := &c.recall
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch left := r.due - nonblock.Uptime(); {
+	resent := r.wroteAt + timing.ResendMargin + nonblock.CorkOf(c.socket).RoundTrip()
+	switch left := max(r.due, resent) - nonblock.Uptime(); {
 	case r.overdue, r.ended:
 	case len(r.watched) == 0 || c.hasArrivedLocked():
 		c.lingerLocked()

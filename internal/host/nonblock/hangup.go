@@ -11,6 +11,12 @@ func (c *Cork) Unacknowledged() (bytes int) {
 	return bytes
 }
 
+// RoundTrip is the kernel's estimate for this connection, or 0.
+func (c *Cork) RoundTrip() (span time.Duration) {
+	c.control(func(fd uintptr) { span = roundTrip(int(fd)) })
+	return span
+}
+
 // Arrived counts the bytes that the kernel has from the other end, and that are not read yet.
 func (c *Cork) Arrived() (bytes int) {
 	c.control(func(fd uintptr) { bytes, _ = receiveQueue(int(fd)) })

@@ -18,3 +18,11 @@ func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOC
 func receiveQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NREAD) }
 
 func sinceSent(_ int, unknown time.Duration) time.Duration { return unknown }
+
+func roundTrip(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Srtt) * time.Millisecond
+}

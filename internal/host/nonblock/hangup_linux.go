@@ -25,3 +25,11 @@ func sinceSent(fd int, unknown time.Duration) time.Duration {
 	}
 	return time.Duration(info.Last_data_sent) * time.Millisecond
 }
+
+func roundTrip(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Rtt) * time.Microsecond
+}
