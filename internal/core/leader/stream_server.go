@@ -142,7 +142,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 		link.PutJSON(msg.DownView, 0, l.told)
 	}
 	l.clock.Tell(link.Stream, held)
-	link.Put(msg.DownHealth, 0, []byte(l.health))
+	link.putHealth()
 	if len(l.troubles) > 0 {
 		link.PutJSON(msg.DownTroubles, 0, l.troubles)
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/judge"
@@ -65,4 +66,14 @@ func TestTheBlindHolderCannotConfirmAGuessAtAName(t *testing.T) {
 			w.fail("the outlines show that a member is called %s", p.name)
 		}
 	})
+}
+
+// See journal/bugs/blind-holder-hears-a-name.md.
+func TestTheBlindHolderIsNotToldWhoseDiskHasStalled(t *testing.T) {
+	t.Parallel()
+	requireSeeds(t, 2, scripted(2, (*world).expectRemote, func(w *world) {
+		remote := w.admitRemote()
+		defer all(w.stallLog(remote), w.stallLog(without(w.members(), remote, w.leader())[0]))()
+		w.wait(10 * time.Second)
+	}))
 }
