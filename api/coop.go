@@ -32,6 +32,8 @@ type Summary struct {
 	Survives int             `json:"survives"`
 	Troubles []Trouble       `json:"troubles,omitempty"`
 	Members  []MemberSummary `json:"members"`
+	// Ancestor is the Body that this one was recovered from.
+	Ancestor string `json:"ancestor,omitempty"`
 	// OlderLanguage is set if the program was deployed before the Body's version rose, so that the same text would now give another.
 	OlderLanguage bool `json:"older_language,omitempty"`
 	// Remote is the remote holder. It is not among the Members and has no addresses here, since it serves no client.

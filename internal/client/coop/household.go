@@ -87,6 +87,13 @@ func (known *inventory) noteSent(body, text string) {
 	known.Own[body] = append(slices.DeleteFunc(known.Own[body], func(own string) bool { return own == text }), text)
 }
 
+// inherit gives a recovered Body the texts that were the operator's in its ancestor.
+func (known *inventory) inherit(b Body) {
+	if len(known.Own[b.Body]) == 0 && len(known.Own[b.Ancestor]) > 0 {
+		known.Own[b.Body] = slices.Clone(known.Own[b.Ancestor])
+	}
+}
+
 // noteRunning gives up the texts that were sent before one that a Body runs. If one comes back, its household has rolled back.
 func (known *inventory) noteRunning(body, text string) {
 	if i := slices.Index(known.Own[body], text); i > 0 {

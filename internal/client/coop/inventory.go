@@ -75,6 +75,7 @@ func (o *Operator) note(edit func(*inventory)) error {
 }
 
 // Forget drops the selected Bodies that have ended, or that no longer admit this operator, and counts them.
+// It still knows which programs it gave them, since a Body that is recovered from one runs the same.
 func (o *Operator) Forget(ctx context.Context, selection Selection) (int, error) {
 	bodies, err := o.Survey(ctx, selection)
 	if err != nil {
@@ -85,7 +86,6 @@ func (o *Operator) Forget(ctx context.Context, selection Selection) (int, error)
 		for _, b := range bodies {
 			delete(known.Bodies, b.Body)
 			delete(known.Texts, b.Body)
-			delete(known.Own, b.Body)
 			delete(known.Unsoaked, b.Body)
 			known.Ended[b.Body] = true
 		}

@@ -33,7 +33,7 @@ func gauges(bodies []Body) *prometheus.Registry {
 		}
 	}
 	healthy := gauge("healthy", "1 if a member answers, the Body has no trouble, and each holder is up or known to sleep.")
-	visit := gauge("needs_visit", "1 if no member answers, or the Body's trouble lies in a machine at home.")
+	visit := gauge("needs_visit", "1 if no member answers and no relay is to blame, or the Body's trouble lies in a machine at home.")
 	reached := gauge("reached", "1 if a member of the Body answers.")
 	survives := gauge("survives", "Further holders that the Body can lose.")
 	troubles := gauge("troubles", "Troubles that need attention, by kind.", "kind")

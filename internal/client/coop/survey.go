@@ -31,6 +31,8 @@ type Body struct {
 	api.Summary
 	// Reached is false if no member answered. The Summary is then the last one heard.
 	Reached bool `json:"reached"`
+	// Obstacle is then why, if that is known.
+	Obstacle string `json:"obstacle,omitempty"`
 	// Sealed says that this is only what the co-op's holder sees, without the members' names, the program or its troubles.
 	Sealed bool `json:"sealed,omitempty"`
 	// NoCopy says that it has enrolled, but that the co-op has no copy of it.
@@ -48,7 +50,7 @@ func (b Body) Name() string { return cmp.Or(b.Labels[view.NameLabel], fmt.Sprint
 func (b Body) Problem() string {
 	switch {
 	case !b.Reached:
-		return "no member answers"
+		return cmp.Or(b.Obstacle, "no member answers")
 	case len(b.Troubles) > 0:
 		return b.Troubles[0].Summary
 	case !b.Majority:
@@ -163,6 +165,8 @@ type survey struct {
 	disbelieved map[ident.Key][]string
 	// failures says why each host that gave no census did not.
 	failures map[ident.Key]error
+	// lostRelays says why each relay of a silent Body takes no connection, if it does not.
+	lostRelays map[string]error
 }
 
 type membership struct {
@@ -211,7 +215,9 @@ func (o *Operator) survey(ctx context.Context, also api.Contact) (*survey, error
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
 	}
-	return s, o.note(s.merge)
+	err = o.note(s.merge)
+	s.tryRelays(ctx)
+	return s, err
 }
 
 // ask gets a host's census. A relay's address opens only one Body, so if that is what answers, each other Body's is asked too.
@@ -309,6 +315,7 @@ func (s *survey) merge(known *inventory) {
 		if overtaken := last.Height > max(b.Height, s.before.Bodies[id].Height); overtaken {
 			continue
 		}
+		known.inherit(b)
 		if known.Bodies[id] = b.Summary; b.Text != "" && b.Text != last.Text {
 			known.Texts[id] = b.Text
 			known.noteRunning(id, b.Text)
@@ -344,6 +351,9 @@ func (s *survey) pick(selection Selection) (picked []Body) {
 	for _, b := range s.bodies {
 		b = b.named(s.names[b.Body])
 		b.Versions, b.Visit, b.NoCopy = map[string]string{}, b.needsVisit(), s.homes[b.Body].NoCopy
+		if !b.Reached {
+			b.Obstacle, b.Visit = s.explainSilence(b)
+		}
 		for _, member := range b.Members {
 			if version, answered := s.versions[member.Key]; answered {
 				b.Versions[member.Name] = version

@@ -103,7 +103,7 @@ func summarise(r *Request, texts *textDigests) api.Summary {
 	view, program := status.View, r.Body.Program()
 	described := report.Describe(status, r.Body, program)
 	summary := api.Summary{
-		Body: described.Body, Labels: view.Labels, Height: view.Height, Program: described.Program,
+		Body: described.Body, Ancestor: described.Ancestor, Labels: view.Labels, Height: view.Height, Program: described.Program,
 		Majority: described.Majority, Settled: described.Settled, Survives: described.Survives, Troubles: described.Troubles, Admission: r.Body.Admission(),
 	}
 	if view.Backups.Schedule.Every > 0 {

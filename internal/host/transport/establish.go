@@ -184,7 +184,7 @@ func (t *Transport) run(p *peer, s *session) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p.session, p.problem, p.lostAt = nil, cause.Error(), now()
+	p.session, p.problem, p.lostAt = nil, "its last address: "+cause.Error(), now()
 	if !s.socket.relayed { // What a relay's link was like says nothing of the direct one.
 		if p.link, p.relapses = link, min(p.relapses+1, maxRelapses); now()-s.began > steadyAge {
 			p.relapses = 0
