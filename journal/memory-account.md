@@ -9,7 +9,7 @@ Only the chosen designs were built. The others were weighed on paper.
 |---|---|
 | Keep timers on disk, and only the next ones in memory | The best for users, since nothing would stop. It needs an index by time in the ledger, and each `SetTimer` could miss as a key does. |
 | Fail the value that sets one too many | The value would fail on one host and pass on another, and be lost to its rule. |
-| Have the leader refuse inputs | Values on their way, clocks and loops set timers too, and a host would still read all saved timers at its start. |
+| Have the leader refuse inputs | Values on their way, clocks and loops set timers too, and a host would still read all saved timers at its start. To refuse early as well would also refuse the heartbeats that keep a `watchdog` quiet. |
 | Keep the component, and only let its timers fire | A `debounce` must take earlier values before a timer fires, so it would wait in silence. |
 | Treat it as a call that has no room | Chosen. The host says that it cannot run the component, so the plan moves it, or refuses it with the reason. Nothing new is stored or sent. |
 

@@ -8,6 +8,7 @@
 Reading found a second cause: a delivery that waited kept the whole of its batch in memory, which can be 12 MiB.
 
 **Fix.** Deliveries [draw on a pool](../memory-account.md#deliveries) of 32 MiB for each listener, and wait in their queues on disk while it is empty. A delivery that must wait at the listener is copied out of its batch.
+The same run now leaves the host at 148 MiB.
 
 **Tests.** `TestDeliveriesWaitForTheMemoryOfTheirListener` and `TestOnlyStalledSubscribersThatKeepOthersWaitingAreClosed` failed before, and so did `TestSubscribersThatStopReadingFitOnABoardAndLoseNothing` on a real host. `TestTheBrokerHearsThatASlowClientStillReads` covers slow readers.
 
@@ -18,3 +19,8 @@ That takes at least eight stalled subscribers with different messages. Smaller m
 
 The cure is to send a large message over the link in pieces, as its socket takes them. That changes the link's protocol, and was not built.
 `TestStalledSubscribersHoldUpNoLargeMessageOfAnother` is marked to fail.
+
+## An election forgets the count (open)
+
+The count is in the leader's memory. A new leader begins at nothing, so each election lets stalled subscribers take up to 32 MiB more, until their connections end. The listener would have to say what it holds when it meets a leader, which needs a new event.
+`TestANewLeaderKnowsWhatAListenerHolds` is marked to fail.

@@ -106,3 +106,16 @@ func TestStalledSubscribersHoldUpNoLargeMessageOfAnother(t *testing.T) {
 		t.Error("it waits behind the messages of those that have stopped reading")
 	}
 }
+
+func TestANewLeaderKnowsWhatAListenerHolds(t *testing.T) {
+	if known.Bug(t, "after an election") {
+		return
+	}
+	const fit = poolBytes / frameBytes
+	r := newRig(t)
+	frames := r.frames(fit + 1)
+	r.elect()
+	if r.settle(); countAll(frames, brokerlink.Deliver) > fit {
+		t.Errorf("after an election the listener holds %d large messages, with room for %d", countAll(frames, brokerlink.Deliver), fit)
+	}
+}
