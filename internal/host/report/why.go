@@ -184,5 +184,8 @@ func whyValuesStop(s api.Standing, spec *shape.Component, held uint64, because s
 	if flow.Unacknowledged > 0 && spec.Edge == shape.Effect {
 		add("it has yet to act on %s", values(flow.Unacknowledged))
 	}
+	if flow.Unacknowledged > 0 && spec.IsDisplay() {
+		add("it keeps %s for a screen or a reader", values(flow.Unacknowledged))
+	}
 	return strings.Join(reasons, "; ")
 }

@@ -102,6 +102,8 @@ func (s *step) outcome() string {
 		return " and began to wait"
 	case !s.stopped:
 		return ""
+	case s.Kind == "gate" && !s.held.known() && !is(trace.Filled):
+		return " and stopped it, while nothing had yet come to open or shut it"
 	case s.Kind == "gate":
 		return " and stopped it" + by
 	case whyStopped[s.Kind] != "":

@@ -45,6 +45,8 @@ type board struct {
 
 	program *body.Program
 	byName  map[string]*boardTile
+	// hidden has the components of the tiles that this person does not get.
+	hidden []int
 	// narrowed has the *board of each person who has asked.
 	narrowed sync.Map
 }
@@ -62,6 +64,8 @@ type boardTile struct {
 	Locked bool `json:"locked,omitempty"`
 
 	inbox *value.Type
+	// kept is the component that has its last value.
+	kept string
 	// traced is the component at which those chains end.
 	traced string
 	// causes, unless nil, has the only components whose values this person's traces may show.
@@ -75,7 +79,7 @@ func boardOf(program *body.Program) *board {
 	}
 	b.Version, b.Name = program.Hash.Short(), program.Name
 	for _, spec := range tiles.Of(program.Program) {
-		t := &boardTile{Tile: spec}
+		t := &boardTile{Tile: spec, kept: keeperOf(program, &spec)}
 		if shown, err := value.ParseType(t.Type); err == nil {
 			t.Shows = shown.Required().Kind().String()
 		}
@@ -92,6 +96,21 @@ func boardOf(program *body.Program) *board {
 		b.Tiles, b.byName[t.Name] = append(b.Tiles, t), t
 	}
 	return b
+}
+
+// keeperOf prefers the output that keeps a picture for tiles to one whose readers take it.
+func keeperOf(program *body.Program, t *shape.Tile) string {
+	c, known := program.Index(t.From)
+	if !known || t.As != shape.Picture || len(program.Components[c].From) != 1 {
+		return t.From
+	}
+	link := program.Components[c].From[0].Written(program.Components)
+	source := &program.Components[link.Component]
+	name := strings.TrimSuffix(source.Name+"."+source.Ports[link.Port].Name, ".") + tiles.KeeperSuffix
+	if keeper, kept := program.Index(name); kept && program.Components[keeper].Shown {
+		return name
+	}
+	return t.From
 }
 
 // moment is what the tiles show at present.
@@ -205,7 +224,7 @@ func (h *home) show(ctx context.Context, b *board, values *api.Values, marks map
 	}
 	shown := make(map[string]tileValue, len(b.Tiles))
 	for _, t := range b.Tiles {
-		s := byName[t.From]
+		s := byName[t.kept]
 		if s == nil || t.As == shape.Chart {
 			continue
 		}

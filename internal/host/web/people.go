@@ -27,17 +27,16 @@ func (b *board) shownTo(grant access.Grant) *board {
 func (b *board) narrow(person string) *board {
 	among := func(people *[]string) bool { return people == nil || slices.Contains(*people, person) }
 	own := &board{Version: b.Version, Name: b.Name, Tiles: []*boardTile{}, program: b.program, byName: map[string]*boardTile{}}
-	var hidden []int
 	for _, t := range b.Tiles {
 		if !among(t.SeenBy) {
-			hidden = append(hidden, b.program.Subjects(&t.Tile)...)
+			own.hidden = append(own.hidden, b.program.Subjects(&t.Tile)...)
 		}
 	}
 	for _, whole := range b.Tiles {
 		if t := *whole; among(t.SeenBy) {
-			if t.Why && hidden != nil {
+			if t.Why && own.hidden != nil {
 				t.causes = b.causesOf(&t)
-				t.Why = !slices.ContainsFunc(hidden, func(c int) bool { return t.causes[b.program.Components[c].Name] })
+				t.Why = !slices.ContainsFunc(own.hidden, func(c int) bool { return t.causes[b.program.Components[c].Name] })
 			}
 			t.Locked, t.SeenBy, t.SetBy = !among(t.SetBy), nil, nil
 			own.Tiles, own.byName[t.Name] = append(own.Tiles, &t), &t

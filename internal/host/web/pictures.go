@@ -38,7 +38,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	}
 	ctx, cancel := context.WithTimeout(ctx, picturePatience)
 	defer cancel()
-	output, err := access.Find(b.Program(), t.From)
+	output, err := access.Find(b.Program(), t.kept)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +49,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	if err != nil {
 		return nil, err
 	}
-	switch flow := traffic.Components[t.From]; {
+	switch flow := traffic.Components[t.kept]; {
 	case p.tile == of && p.seq == flow.Out:
 	case flow.Unacknowledged == 0:
 		return nil, api.Errorf(body.Rejected, "the last picture is not kept")

@@ -33,6 +33,11 @@ type tab struct {
 	lease  *time.Timer
 	screen *body.Screen // The loop owns it.
 
+	// held is what the tab was last told it has, with the labels of the program labelled. The response's goroutine owns both.
+	held     []screen.Held
+	labelled *body.Program
+	tiles    func() *board
+
 	// mu guards news, which is what the tab has yet to be sent. more is filled when that grows.
 	mu   sync.Mutex
 	news []func() screenLine
@@ -72,8 +77,9 @@ func mountScreens(server *hostapi.Server, scenes *stage) {
 			return nil, err
 		}
 		t := &tab{grant: r.Grant, run: run, lease: time.AfterFunc(screenLease, end), more: make(chan struct{}, 1)}
+		t.tiles = func() *board { return scenes.of(r.Body).home.tiles().shownTo(r.Grant) }
 		defer t.close()
-		if err := t.open(ctx, func() *board { return scenes.of(r.Body).home.tiles().shownTo(r.Grant) }); err != nil {
+		if err := t.open(ctx); err != nil {
 			return nil, err
 		}
 		session := rand.Text()
@@ -107,18 +113,18 @@ func mountScreens(server *hostapi.Server, scenes *stage) {
 	})
 }
 
-func (t *tab) open(ctx context.Context, tiles func() *board) error {
+func (t *tab) open(ctx context.Context) error {
 	var refusal *body.Error
 	var before []screen.Held // The loop owns it.
 	err := t.run.Call(ctx, func(m *body.Member) {
 		t.screen, refusal = m.OpenScreen(t.grant.CallerUntil(nil), func(scene body.Scene) {
-			t.push(func() screenLine { return lineOf(scene, tiles()) })
+			t.push(func() screenLine { return t.lineOf(scene) })
 			if scene.Values != nil {
 				return
 			}
 			for _, held := range scene.Held {
 				if held.Shown > 0 && !slices.ContainsFunc(before, func(old screen.Held) bool { return old.Tenure == held.Tenure }) {
-					go t.recall(ctx, held, tiles)
+					go t.recall(ctx, held)
 				}
 			}
 			before = scene.Held
@@ -128,6 +134,21 @@ func (t *tab) open(ctx context.Context, tiles func() *board) error {
 		return refusal
 	}
 	return err
+}
+
+func (t *tab) lineOf(scene body.Scene) screenLine {
+	if scene.Values == nil {
+		t.held, t.labelled = scene.Held, t.grant.Body.Program()
+	}
+	return lineOf(scene, t.tiles())
+}
+
+// beat is an empty line, unless a deploy may have changed the labels.
+func (t *tab) beat() screenLine {
+	if len(t.held) == 0 || t.labelled == t.grant.Body.Program() {
+		return screenLine{}
+	}
+	return t.lineOf(body.Scene{Held: t.held})
 }
 
 func (t *tab) close() {
@@ -151,14 +172,14 @@ func (t *tab) push(line func() screenLine) {
 }
 
 // recall sends the value that a display stands at, so that a thermostat's is not blank after a move.
-func (t *tab) recall(ctx context.Context, held screen.Held, tiles func() *board) {
+func (t *tab) recall(ctx context.Context, held screen.Held) {
 	values, _, err := report.Values(ctx, t.grant.Body, ledger.Look{Component: held.Display})
 	if err != nil {
 		return
 	}
 	if s := values.Components[0]; s.Flow.Out == held.Shown && s.Value != nil {
 		t.push(func() screenLine {
-			return screenLine{Tenure: held.Tenure, Earlier: &screenValue{Seq: held.Shown, Parts: partsOfJSON(held.Type, s.Value, tiles().tileOf(held.Display))}}
+			return screenLine{Tenure: held.Tenure, Earlier: &screenValue{Seq: held.Shown, Parts: partsOfJSON(held.Type, s.Value, t.tiles().tileOf(held.Display))}}
 		})
 	}
 }
@@ -177,7 +198,7 @@ func (t *tab) serve(ctx context.Context, w http.ResponseWriter, first screenLine
 		case <-t.run.Done():
 			return
 		case <-beats:
-			err = encoder.Encode(screenLine{})
+			err = encoder.Encode(t.beat())
 		case <-t.more:
 		}
 		t.mu.Lock()

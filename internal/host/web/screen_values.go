@@ -25,9 +25,11 @@ type screenValue struct {
 }
 
 // screenPart is a field of a record, or else a whole value. It has Text, or a Picture of some media Type.
+// IsTime is set if the text is a time, which the screen gives in its own zone.
 type screenPart struct {
 	Name    string `json:"name,omitempty"`
 	Text    string `json:"text,omitempty"`
+	IsTime  bool   `json:"is_time,omitempty"`
 	Picture []byte `json:"picture,omitempty"`
 	Type    string `json:"type,omitempty"`
 }
@@ -100,5 +102,5 @@ func partOfValue(name string, of *value.Type, v value.Value, t *boardTile) scree
 	if len(text) > maxScreenText {
 		text = strings.ToValidUTF8(text[:maxScreenText], "") + "…"
 	}
-	return screenPart{Name: name, Text: text}
+	return screenPart{Name: name, Text: text, IsTime: v.Kind() == value.KindTime}
 }

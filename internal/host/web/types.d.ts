@@ -36,6 +36,8 @@ export interface Value {
   read_at?: number;
   stopped?: boolean;
   stuck?: boolean;
+  // The page sets this itself, while no host can tell it the value.
+  unknown?: boolean;
 }
 
 export interface Entrance {
@@ -84,6 +86,7 @@ export interface ScreenValue {
 export interface ScreenPart {
   name?: string;
   text?: string;
+  is_time?: boolean;
   picture?: string;
   type?: string;
 }
@@ -142,6 +145,7 @@ export interface Traces {
   values: Trace[];
   stops: Trace[];
   waits?: { component: string; why: string }[];
+  standings?: { name: string; why?: string }[];
   labels?: Record<string, string>;
   untraced?: number;
   partial?: boolean;

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -58,6 +59,9 @@ func spoken(t *boardTile, raw json.RawMessage) string {
 			parts = append(parts, spoken(nil, item))
 		}
 	default:
+		if n, ok := new(big.Rat).SetString(text); ok && t != nil && t.Digits != nil {
+			text = n.FloatString(int(*t.Digits))
+		}
 		return strings.TrimSpace(text + " " + unit)
 	}
 	return "(" + strings.Join(parts, ", ") + ")"

@@ -21,6 +21,8 @@ const (
 	maxDigits   = 10
 	// peopleSince is the first language in which a tile can name people.
 	peopleSince = 6
+	// namesakeSince is the first in which a tile with set shows the component of its name, and picturesSince the first that keeps an output's picture.
+	namesakeSince, picturesSince = 7, 7
 )
 
 // Every tile may have the commonAttributes, and those of its face.
@@ -161,6 +163,10 @@ func (r *tileReader) connect() {
 	}
 	if shows {
 		r.source = r.one("from", from)
+	} else {
+		r.source = r.namesake(r.one("set", set).from)
+	}
+	if r.source.from != nil {
 		r.tile.From, r.shown = r.source.from.Name, r.typeShown()
 	}
 	target := r.source
@@ -172,6 +178,28 @@ func (r *tileReader) connect() {
 	if target.from.TakesSends() && (sets || r.tile.Field == "") {
 		r.tile.Set, r.sent = target.from.Name, target.from.instance.Inbox
 	}
+}
+
+// namesake returns the component of the tile's name, if that has values such as the target takes. Otherwise the tile only sends.
+func (r *tileReader) namesake(target *declaration) link {
+	i := slices.IndexFunc(r.components, func(d *declaration) bool { return d.Name == r.tile.Name })
+	if i < 0 || r.language < namesakeSince || !target.TakesSends() {
+		return link{}
+	}
+	own := link{from: r.components[i], at: r.block.LabelRanges[0]}
+	if r.ensure(own.from); own.from.progress == failed {
+		panic(errElsewhere)
+	}
+	var of *value.Type
+	if _, emits := own.from.portNumbers[""]; own.from.Edge == shape.Output {
+		of = own.from.instance.Outbox
+	} else if emits && !own.from.History && own.from.Edge != shape.Effect {
+		_, of = r.port(own)
+	}
+	if of == nil || !r.part(of).Required().Equal(target.instance.Inbox.Required()) {
+		return link{}
+	}
+	return own
 }
 
 func (r *tileReader) typeShown() (of *value.Type) {
@@ -379,6 +407,11 @@ func (r *tileReader) keepValue() {
 	stands = stands && r.source.port == "" && r.tile.As != shape.Picture
 	explained := from.Kind != "variable" && (r.tile.Why || from.Presents)
 	if r.source.port == "" && from.Edge == shape.Output {
+		if r.tile.As == shape.Picture && r.language >= picturesSince && len(from.links) == 1 && from.links[0].from != nil { // A screen or a reader takes the output's own.
+			keeper := r.keeperOf(from.links[0])
+			r.ensure(keeper)
+			keeper.Shown = true
+		}
 		return
 	} else if _, whole := r.port(r.source); stands && !explained && (r.tile.Field == "" || !tiles.CanGrow(whole)) {
 		return

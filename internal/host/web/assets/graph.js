@@ -228,7 +228,10 @@ function pick(c) {
   paint();
 }
 
-const explain = (name) => showWhy(name, async (query) => (await (await call(`/v1/why/${encodeURIComponent(name)}?${query}`)).json()).traces);
+const explain = (name) => showWhy(name, async (query) => {
+  const { traces, components } = await (await call(`/v1/why/${encodeURIComponent(name)}?${query}`)).json();
+  return { ...traces, standings: query.has("before") ? [] : components.filter((component) => component.why) };
+});
 
 function describe() {
   const detail = byId("detail");

@@ -105,6 +105,7 @@ export function showAttention({ status, losses, unseen, doubts, all_losses: allL
         ` on ${d.host} ${d.not_done ? "never" : "may or may not have"} acted on value ${d.seq}. Decide with `,
         el("code", `bodyline settle ${d.component} ${d.seq} done`),
         ", retry or drop.",
+        d.cause && el("bdi.quiet", sentence(d.cause.replace(/^in doubt: /, ""))),
         el("bdi.quiet", d.text),
       ),
     );

@@ -30,10 +30,11 @@ const link = ({ component, says, time, kind, host, sides = [] }) =>
 const entry = ({ time, summary, steps }, open) => Object.assign(el("details", el("summary", el("time", when(time)), el("bdi", summary)), chain(steps)), { open });
 
 /** @param {Traces} traces */
-const lists = ({ values, stops, waits = [], untraced, partial }) =>
+const lists = ({ values, stops, waits = [], standings = [], untraced, partial }) =>
   el(
     "div.lists",
     waits.length && el("section.waiting", el("h3", "What is held up now"), waits.map(({ component, why }) => el("p", called(component), ": ", el("bdi", why)))),
+    standings.length && el("section.waiting", el("h3", "How the way here stands now"), standings.map(({ name, why }) => el("p", called(name), ": ", el("bdi", why)))),
     untraced && el("p.missing", `No trace is kept of the last ${counted(untraced, "value")}. Values are not traced while they come too fast, or the Body is nearly full.`),
     values.length && el("section.arrived", el("h3", "What happened"), values.map((trace) => entry(trace, values.length === 1))),
     stops.length && el("section.halted", el("h3", "What stopped or waits on the way"), stops.map((trace) => entry(trace, false))),

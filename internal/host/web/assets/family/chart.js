@@ -2,7 +2,7 @@
 
 /** @import { FaceMaker, Series, Tile } from "../../types.js" */
 import { button, el, setText } from "../dom.js";
-import { Refusal } from "../session.js";
+import { Refusal, SignedOut } from "../session.js";
 import { callHost, pathOf } from "./reach.js";
 import { moment, number, withUnit } from "./words.js";
 
@@ -45,7 +45,7 @@ function tabulate({ points, more, step }) {
   };
 }
 
-// A line is drawn as flat if the four digits of an axis could not tell its ends apart.
+// A line is drawn as flat if its first four digits could not tell its ends apart.
 /** @param {number} min @param {number} max @returns {import("uplot").Range.MinMax} */
 function around(min, max) {
   const margin = Math.max(1, Math.abs(max) / 1000);
@@ -77,6 +77,12 @@ function plot(tile, series, area, caption, legend) {
     caption.replaceChildren(el("p", el("span", picked ? moment(times[row] * 1000) : summary), names.length === 1 && lines));
     legend.replaceChildren(...(names.length > 1 ? lines.filter((line) => line !== false) : []));
   };
+  // The row at which a line breaks has no reading, so the nearer of its neighbours stands in.
+  const readingAt = (/** @type {import("uplot")} */ chart) => {
+    const { idx: row, left = 0 } = chart.cursor;
+    if (typeof row !== "number" || columns.some((column) => column[row] !== null)) return row;
+    return chart.posToVal(left, "x") < (times[row - 1] + times[row + 1]) / 2 ? row - 1 : row + 1;
+  };
   const axis = { stroke: themed("--quiet"), font: `11px ${getComputedStyle(document.body).fontFamily}`, ticks: { show: false }, gap: 4 };
   const format = (/** @type {number} */ step) => /** @type {Intl.DateTimeFormatOptions} */ (step < 86400 ? { timeStyle: "short" } : { month: "short", day: "numeric" });
   describe(null);
@@ -90,10 +96,10 @@ function plot(tile, series, area, caption, legend) {
       scales: { x: { range: [Math.min(seconds(series.since), times[0]), seconds(series.end)] }, y: { range: (_, min, max) => around(min, max) } },
       axes: [
         { ...axis, size: 22, space: 70, grid: { show: false }, values: (_, ticks, _axis, _space, step) => ticks.map((tick) => new Date(tick * 1000).toLocaleString(undefined, format(step))) },
-        { ...axis, size: 40, space: 28, splits: (_, _axis, min, max, step) => ticksWithin(min, max, step), grid: { stroke: themed("--line"), width: 1 }, values: (_, ticks) => ticks.map((tick) => tick.toLocaleString(undefined, { notation: "compact", maximumSignificantDigits: 4 })) },
+        { ...axis, size: (_, labels) => Math.max(40, ...(labels ?? []).map((label) => 7 * label.length + 4)), space: 28, splits: (_, _axis, min, max, step) => ticksWithin(min, max, step), grid: { stroke: themed("--line"), width: 1 }, values: (_, ticks) => ticks.map((tick) => tick.toLocaleString(undefined, { notation: "compact", maximumSignificantDigits: 8 })) },
       ],
       series: [{}, ...names.map((_, line) => ({ stroke: () => colour(line), fill: () => colour(line, names.length > 1 ? 0 : 0.12), width: 2, points: { show: false, filter: () => lone(columns[line]), size: 5, fill: () => colour(line) } }))],
-      hooks: { setCursor: [(chart) => describe(chart.cursor.idx)] },
+      hooks: { setCursor: [(chart) => describe(readingAt(chart))] },
     },
     [times, ...columns],
     area,
@@ -129,9 +135,12 @@ export function chart(tile) {
     /** @type {Series | Error} */
     const series = await callHost(`${pathOf(tile)}/chart?span=${span}`).then((response) => response.json()).catch((error) => error);
     if (request !== requests) return;
-    if (series instanceof Refusal && !series.passing) clear(series.message);
-    else if (series instanceof Error) due = 0;
-    else if (!series.points.length) clear(`Nothing in the last ${span}${keptSince(series)}`);
+    // A link that is opened without a majority may fetch no chart. The poll tells of a sign-in that has really ended.
+    if (series instanceof Refusal && !series.passing && !(series instanceof SignedOut)) clear(series.message);
+    else if (series instanceof Error) {
+      due = 0;
+      if (!drawn) clear("Not known");
+    } else if (!series.points.length) clear(`Nothing in the last ${span}${keptSince(series)}`);
     else {
       clear();
       drawn = plot(tile, series, area, caption, legend);

@@ -56,11 +56,11 @@ export function toggle(tile, send) {
   below.addEventListener("click", (event) => isNew(event, event.detail ? "tap" : "key") || event.stopPropagation(), true);
   return {
     below,
-    show({ json }) {
+    show({ json, unknown }) {
       const known = json === "true" || json === "false";
       redraw(below, known, () => [known ? control : either.below]);
       control.ariaChecked = String(json === "true");
-      redraw(word, [json], () => spell(tile, { json }));
+      redraw(word, [json, unknown], () => spell(tile, { json, unknown }));
     },
   };
 }
@@ -70,7 +70,7 @@ export function slider(tile, send) {
   const { min = 0, max = 1, step } = tile;
   const [beside, range] = [el("p.big"), input({ type: "range", min, max, step, ariaLabel: tile.label })];
   const draw = (/** @type {Value} */ value) => {
-    redraw(beside, [value.json], () => spell(tile, value));
+    redraw(beside, [value.json, value.unknown], () => spell(tile, value));
     range.ariaValueText = beside.textContent;
     range.style.setProperty("--filled", String((range.valueAsNumber - min) / (max - min)));
   };

@@ -5,8 +5,8 @@ import { notice } from "../dock.js";
 import { arrange, byId, el, fieldById, series, setText, whileHidden } from "../dom.js";
 import { beScreen } from "../screen/screen.js";
 import { body, continueAt, keepSight, keptSight, pasteLink, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
-import { allOrigins, ask, callHost, host, identity, members, sleep, untilHurried } from "./reach.js";
-import { checkSpares } from "./spares.js";
+import { allOrigins, ask, callHost, host, identity, members, originsOf, sleep, untilHurried } from "./reach.js";
+import { checkSpares, showNoneReady } from "./spares.js";
 import { TileView } from "./tile.js";
 import { moment } from "./words.js";
 
@@ -68,7 +68,7 @@ function show({ board, role, visitor, values }, asked) {
   byId("main").hidden = false;
   byId("to-hosts").hidden = role === "family";
   const byTile = new Map(Object.entries(values));
-  views.forEach((view) => view.update(byTile.get(view.tile.name) ?? {}, asked));
+  views.forEach((view) => view.update(byTile.get(view.tile.name) ?? { unknown: asked === -Infinity }, asked));
 }
 
 // recall returns what the page last showed, even before a reload, and makes that the time when it last heard.
@@ -85,6 +85,14 @@ function recall(version) {
 function switchOn(suspects) {
   const names = suspects.filter((member) => member.holds).map((member) => member.name);
   return names.length ? ` Check that ${series(names)} ${names.length > 1 ? "are" : "is"} switched on.` : "";
+}
+
+// silence says no more than the browser knows. It cannot tell a host that is off from one whose certificate it has not been allowed.
+function silence() {
+  if (!navigator.onLine) return "This device is not on a network, and reaches no host.";
+  if (members.length < 2) return `The house is not answering.${switchOn(members)}`;
+  const name = members.find((member) => originsOf(member).includes(host.origin))?.name ?? "This page's host";
+  return `${name} is not answering, and this browser reaches no other host. The house may be carrying on: allow another at the foot of this page.`;
 }
 
 async function poll() {
@@ -130,7 +138,9 @@ async function watch() {
       if (error instanceof SignedOut) throw error;
       const sight = !laidOut && recall();
       if (sight) show(sight, -Infinity);
-      markOld(`The house is not answering.${switchOn(members)}`);
+      if (error instanceof AggregateError) showNoneReady();
+      hostsChecked = "";
+      markOld(silence());
     }
     await Promise.race([hurried, sleep(pace)]);
     await whileHidden();

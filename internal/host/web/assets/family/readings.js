@@ -14,7 +14,7 @@ export function reading(tile) {
   return {
     below,
     show(value) {
-      redraw(below, [value.json, value.fields, Boolean(value.seq)], () => spell(tile, value));
+      redraw(below, [value.json, value.fields, Boolean(value.seq || value.unknown)], () => spell(tile, value));
       below.classList.toggle("long", below.textContent.length > longestBig);
       below.classList.toggle("lit", value.json === "true");
     },
@@ -44,7 +44,8 @@ export function picture(tile) {
   let [shown, loading] = [0, false];
   return {
     below: el("div.frame", image, remark),
-    async show({ seq = 0 }) {
+    async show({ seq = 0, unknown }) {
+      if (!seq && !shown) say(unknown ? "Not known" : "No picture yet");
       if (seq === shown || loading) return;
       loading = true;
       try {

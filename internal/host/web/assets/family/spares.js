@@ -4,9 +4,24 @@ import { button, byId, counted, el, redraw, setText } from "../dom.js";
 import { continueAt } from "../session.js";
 import { address, askAt, identity, members, originsOf } from "./reach.js";
 
+const candidates = () => members.map((member) => ({ name: member.name, origins: originsOf(member), ready: false })).filter(({ origins }) => origins.length);
+
+// A check can take seconds, so only the latest counts.
+let checks = 0;
+
 export async function checkSpares() {
-  const candidates = members.map((member) => ({ name: member.name, origins: originsOf(member) })).filter(({ origins }) => origins.length);
-  const hosts = await Promise.all(candidates.map(async (host) => ({ ...host, ready: await Promise.any(host.origins.map(askAt)).then(() => true, () => false) })));
+  const turn = ++checks;
+  const hosts = await Promise.all(candidates().map(async (host) => ({ ...host, ready: await Promise.any(host.origins.map(askAt)).then(() => true, () => false) })));
+  if (turn === checks) draw(hosts);
+}
+
+export function showNoneReady() {
+  checks++;
+  draw(candidates());
+}
+
+/** @param {ReturnType<typeof candidates>} hosts */
+function draw(hosts) {
   const ready = hosts.filter((host) => host.ready).length;
   byId("spares").hidden = hosts.length < 2;
   byId("spares").classList.toggle("warn", ready < 2);

@@ -24,9 +24,9 @@ export const entered = (json) => (json === undefined || json === "null" ? "" : j
 
 // spell gives the nodes that show a value.
 /** @param {Tile} tile @param {Value} value @returns {(Node | string)[]} */
-export function spell(tile, { json, fields, seq }) {
+export function spell(tile, { json, fields, seq, unknown }) {
   if (fields) return [el("dl", Object.entries(fields).flatMap(([name, part]) => [el("dt", name), el("dd", spell(tile, { json: part }))]))];
-  if (json === undefined) return [el("span.none", seq ? "Not known" : "Nothing yet")];
+  if (json === undefined) return [el("span.none", seq || unknown ? "Not known" : "Nothing yet")];
   if (json === "null" || json === '""') return [el("span.none", "None")];
   if (json === "true") return [tile.on ?? "On"];
   if (json === "false") return [tile.off ?? "Off"];

@@ -81,8 +81,8 @@ async function fromBase64(text) {
 
 // partOf resolves once a picture is ready to be painted.
 /** @param {ScreenPart} part */
-async function partOf({ name, text, picture, type }) {
-  if (!picture) return el("p", name && el("span.quiet", name), el("bdi", text));
+async function partOf({ name, text = "", is_time: isTime, picture, type }) {
+  if (!picture) return el("p", name && el("span.quiet", name), el("bdi", isTime ? when(text) : text));
   const image = Object.assign(new Image(), { alt: name ?? "Picture", src: URL.createObjectURL(new Blob(await fromBase64(picture), { type })) });
   await image.decode().catch(() => (image.alt = "The picture is damaged"));
   return image;
