@@ -76,6 +76,9 @@ func waitsAround(r *hostapi.Request, t *boardTile, b *board) (waits []wait, err 
 func (b *board) behind(t *boardTile) map[string]bool {
 	readers := make([][]int, len(b.program.Components))
 	for c := range b.program.Components {
+		if b.program.Components[c].Twin { // It has the values of the component before it.
+			readers[c-1] = append(readers[c-1], c)
+		}
 		for _, link := range b.program.Components[c].From {
 			readers[link.Component] = append(readers[link.Component], c)
 		}
