@@ -32,7 +32,7 @@ http "siren" {; from = [lamp, armed]; url = %[1]q;}
 http "elsewhere" {; from = other; url = %[1]q;}
 variable "other" { start = false }
 tile "lamp" { why = true }
-tile "armed" { seen_by = ["mum"] }`, answering(t, http.StatusTooManyRequests))), func(t *testing.T, b *Tab, dir string) {
+tile "armed" { seen_by = ["mum"] }`, answering(t, http.StatusTooManyRequests)+"/private?key=private")), func(t *testing.T, b *Tab, dir string) {
 		Eventually(t, "the stuck effect", func() bool { return strings.Contains(Succeed(t, "why", "bulb", "--dir", dir), "429") })
 		for _, person := range []string{"child", "mum"} {
 			b.Open(HomeLink(t, dir, "--for", person))
@@ -40,7 +40,7 @@ tile "armed" { seen_by = ["mum"] }`, answering(t, http.StatusTooManyRequests))),
 			b.Touch(InTile("lamp", ".ask"))
 			b.Sees("dialog .waiting", "bulb")
 			b.Sees("dialog .waiting", "429")
-			if said := b.Eval("document.querySelector('dialog').textContent"); strings.Contains(said, "siren") != (person == "mum") || strings.Contains(said, "elsewhere") {
+			if said := b.Eval("document.querySelector('dialog').textContent"); strings.Contains(said, "siren") != (person == "mum") || strings.Contains(said, "elsewhere") || strings.Contains(said, "private") {
 				t.Errorf("%s is told: %s", person, said)
 			}
 		}
