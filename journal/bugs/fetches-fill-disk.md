@@ -9,12 +9,15 @@
 
 **Cause.** Each replica checked the free bytes once and alone, as it took a [thin copy](../segments.md). Its fetch then wrote into the headroom.
 
-**Fix.** A host adds up what its replicas have yet to fetch. One takes a thin copy only if all of that fits beside the headroom, and otherwise a whole one, which is given up if the disk fills.
+**Fix.** A host adds up what its replicas have yet to fetch. One takes a thin copy only if all of that fits beside the headroom, and otherwise a whole one, which is given up before it takes their room.
 On a disk that is into its headroom, a fetch waits unless all can end with half of that left. `status` then calls the disk nearly full.
 
-**What failed.** At first a thin copy was taken if it left half of the headroom, as a whole one must. Five of the eight then took one, and all five stopped short of their end, since the store needs more than the values' own bytes.
+In two runs of the eight Bodies, every fetch ended, the disk kept 61 and 66 MiB, and the ninth Body served. The eight, whose backlogs do not fit there together, saved nothing until their third holder was back.
 
-**Tests.** `TestAFetchThatCannotEndLeavesTheHeadroomAndWaitsForRoom` failed before. `TestReplicasOfOneDiskDoNotCountOnTheSameRoom` covers the sum.
+**What failed.** At first a thin copy was taken if it left half of the headroom, as a whole one must. Five of the eight then took one, and all five stopped short of their end.
+With the whole headroom, four took one and stopped too, while the whole copies of the others went on into the room that was promised.
+
+**Tests.** `TestAFetchThatCannotEndLeavesTheHeadroomAndWaitsForRoom` failed before. So did `TestAWholeCopyLeavesTheRoomThatOtherReplicasArePromised`. `TestReplicasOfOneDiskDoNotCountOnTheSameRoom` covers the sum.
 
 ## Still open
 

@@ -116,9 +116,11 @@ func (r *Replica) declines(total int64, refuse func()) bool {
 }
 
 // outgrows reports whether a copy has to stop before a chunk of some size, and then deletes what has come of it.
+// It leaves the room that is promised to the disk's other replicas.
 func (r *Replica) outgrows(in *incoming, chunkBytes int) bool {
 	// The store would refuse a write that cannot fit, which ends the member. Stored keys are longer than sent ones.
-	if !credit.Spent(r.room.free) || r.scaled(in.bytes) < smallCopyBytes && r.fits(2*chunkBytes) {
+	forOthers := r.promise(r.promised) - r.scaled(r.promised)
+	if credit.Fits(forOthers, r.room.free) || r.scaled(in.bytes) < smallCopyBytes && r.fits(2*chunkBytes) {
 		return false
 	}
 	r.incoming, r.room.tooLarge = nil, max(in.total, 1)

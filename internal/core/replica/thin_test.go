@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -18,6 +19,21 @@ func TestReplicasOfOneDiskDoNotCountOnTheSameRoom(t *testing.T) {
 		}
 		if takes := r.hasRoomForSegments(&incoming{total: backlog}); takes != (i < 2) || takes != (promised[i] != 0) {
 			t.Errorf("replica %d takes a thin copy: %v, after the promises %v", i, takes, promised)
+		}
+	}
+}
+
+type stoppedClock struct{ Owner }
+
+func (stoppedClock) Now() time.Duration { return 0 }
+
+func TestAWholeCopyLeavesTheRoomThatOtherReplicasArePromised(t *testing.T) {
+	for _, others := range []int64{0, credit.Headroom} {
+		// It is working, so that the deletion only queues.
+		r := &Replica{Config: Config{Owner: stoppedClock{}}, room: room{free: credit.Headroom}, checkpointer: checkpointer{working: true}}
+		r.Storage.Promise = func(int64) int64 { return others }
+		if stops := r.outgrows(&incoming{bytes: smallCopyBytes}, 1); stops != (others > 0) {
+			t.Errorf("with %d bytes promised, the copy stops: %v", others, stops)
 		}
 	}
 }
