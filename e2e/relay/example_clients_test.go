@@ -42,14 +42,15 @@ func TestTheJavaScriptClientFinishesAnUploadThatOutlastsItsPatience(t *testing.T
 	t.Parallel()
 	hub := NewDevice(t, "hub").Found("storage")
 	hub.Deploy(RelayProgram)
+	// The value has 33 MB as JSON, so the kernel's buffers hide only a few of its 29 s.
 	access := accessFile(hub, func(addrs []string) string { return throttled(t, addrs[0]) })
 	Script(t, "node", "--input-type=module", "--eval", strings.NewReplacer("CLIENT", ExampleClient(t, "node"), "ACCESS", access).Replace(`
 		import { readFileSync } from "node:fs";
 		import { Body } from "CLIENT";
-		await new Body(JSON.parse(readFileSync("ACCESS", "utf8"))).sendJSON("in", [JSON.stringify("x".repeat(16_000_000))]);`))
+		await new Body(JSON.parse(readFileSync("ACCESS", "utf8"))).sendJSON("in", [JSON.stringify("\x01".repeat(5_500_000))]);`))
 }
 
-// throttled returns an address that leads to another at up to 640 kB a second.
+// throttled returns an address that leads to another at up to 1.15 MB a second.
 func throttled(t *testing.T, to string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	Must(t, err)
@@ -61,7 +62,7 @@ func throttled(t *testing.T, to string) string {
 			near.Close()
 		}()
 		for range time.Tick(100 * time.Millisecond) {
-			if _, err := io.CopyN(far, near, 64_000); err != nil {
+			if _, err := io.CopyN(far, near, 115_000); err != nil {
 				return
 			}
 		}

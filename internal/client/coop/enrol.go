@@ -150,7 +150,10 @@ func (e *Enrolling) setBackupKey(ctx context.Context, owner *client.Client) (str
 // openLine returns this host's address at the co-op's relay, once that serves it.
 func (e *Enrolling) openLine(ctx context.Context, owner *client.Client, relays []string, coops string) (addr string, _ error) {
 	found, err := owner.SetRelays(ctx, relays...)
-	for admitted := ""; err == nil; found, err = owner.Relays(ctx) {
+	if err != nil {
+		return "", err
+	}
+	for admitted := ""; ; {
 		i := slices.IndexFunc(found.Relays, func(r api.RelayStatus) bool { return r.Relay == coops })
 		if i < 0 {
 			return "", errors.New("the Body's relays were changed meanwhile")
@@ -165,11 +168,13 @@ func (e *Enrolling) openLine(ctx context.Context, owner *client.Client, relays [
 		if line.Up {
 			return line.Addr, nil
 		}
-		if err := pause(ctx); err != nil {
-			return "", fmt.Errorf("%w, since the co-op's relay does not serve this host: %s", err, line.Problem)
+		if err = pause(ctx); err == nil {
+			found, err = owner.Relays(ctx)
+		}
+		if err != nil {
+			return "", fmt.Errorf("%w, while the co-op's relay does not serve this host: %s", err, line.Problem)
 		}
 	}
-	return "", err
 }
 
 // invite has the co-op join. One that the Body lists already needs no invite, but may not have heard of its place.
