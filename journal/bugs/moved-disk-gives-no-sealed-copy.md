@@ -8,6 +8,6 @@
 
 **Fix.** Reading needs no standing. If no blind replica is at work, the host reads the copy straight from the store (`replica.SalvageSealed`), as `recover` does for a holder at home.
 
-**What remains.** If the home lives, such a disk starts over and is refilled. Until the new base has come it gives its last base, without the log that followed. `recover` says how old that is.
+**What remains.** If the home lives, such a disk starts over and is refilled. Until the new base has come it gives its last base, without the log that followed. `recover` says how old that is, and refuses if a large program of that time has since been dropped. `TestABlindReplicaThatStartsOverGivesItsLogToo` is marked to fail.
 
 **Tests.** `TestACopyOfTheCoopsFolderGivesTheSealedCopy` and `TestABlindReplicaThatStartsOverGivesItsLastBase`.

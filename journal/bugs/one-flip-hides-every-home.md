@@ -17,6 +17,6 @@
 **Fix.** `backup` falls back to the newest `damaged-*` that has the Body. That is opened read-only. The log's reader passes over damaged frames, and ends each Body's log before its own first damaged entry. A damaged journal of Pebble's is left out.
 The copy is read once before the answer begins, so a failure has its reason.
 
-**What remains.** Bytes that homes share still cost each of them: a frame's table ends the logs that have entries in that frame, and a table's index or Pebble's manifest can hide many bases. Each `backup` from such a folder reads its whole log.
+**What remains.** Bytes that homes share still cost each of them: a frame's table ends the logs that have entries in that frame, and a table's index or Pebble's manifest can hide many bases. Each `backup` from such a folder reads its whole log. `TestAShareCanBeReadFromFilesWhoseSharedListIsDamaged` is marked to fail.
 
 **Tests.** `TestTheCoopMendsOneHomesDamageAndKeepsTheCopyOfAnotherThatIsGone` and `TestASoundShareCanBeReadFromFilesThatWereSetAside`.

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -110,5 +111,25 @@ func TestANewReaderOpensACopyThatGetsNoBase(t *testing.T) {
 	testkit.Must(t, unsealWith(copied, openerOf(10+changes-1)))
 	if err := unsealWith(copied, openerOf(laptop)); !errors.Is(err, seal.ErrNoKey) {
 		t.Errorf("a former reader got %v", err)
+	}
+}
+
+// See journal/bugs/moved-disk-gives-no-sealed-copy.md.
+func TestABlindReplicaThatStartsOverGivesItsLogToo(t *testing.T) {
+	if known.Bug(t, "the copy has gone back") {
+		return
+	}
+	c := newTrio(t)
+	c.propose(server)
+	c.run(everything)
+	r := c.at(coop)
+	had := r.Last().Index
+	r.TakeBlind(40)
+	c.run(between(0, 0))
+	copied, err := SalvageSealed(r.Storage)
+	testkit.Must(t, err)
+	defer copied.Close()
+	if copied.last() < had {
+		t.Errorf("the copy has gone back from entry %d to %d", had, copied.last())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/one-flip-hides-every-home.md.
@@ -67,4 +68,36 @@ func TestASoundShareCanBeReadFromFilesThatWereSetAside(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAShareCanBeReadFromFilesWhoseSharedListIsDamaged(t *testing.T) {
+	if known.Bug(t, "the share cannot be read") {
+		return
+	}
+	withSmallFiles(t, func(t *testing.T, opts Options) {
+		s := mustOpen(t, testDir, opts)
+		check(t, s.Share(1).State.Write([]disk.Change{{Key: []byte("key"), Value: []byte("value")}}))
+		check(t, errors.Join(appendNow(s.Share(1).Log, batchOf(1, 1, 10)), s.Close()))
+		check(t, mustOpen(t, testDir, opts).Close())
+		for _, path := range filesUnder(opts.FS, testCurrent+"/"+stateName) {
+			if strings.Contains(path, "/MANIFEST-") {
+				file, err := opts.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				check(t, err)
+				_, err = file.WriteAt([]byte{^readWhole(t, opts.FS, path)[20]}, 20)
+				check(t, errors.Join(err, file.Close()))
+			}
+		}
+		check(t, mustOpen(t, testDir, opts).Close())
+		names, err := Asides(testDir, opts)
+		check(t, err)
+		share, done, err := ReadAside(testDir, names[0], 1, opts)
+		var value []byte
+		if err == nil {
+			defer done()
+			value, err = share.State.Get([]byte("key"))
+		}
+		if string(value) != "value" {
+			t.Errorf("the share cannot be read: %v", err)
+		}
+	})
 }
