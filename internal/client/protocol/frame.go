@@ -39,7 +39,7 @@ const GreetLate = 1
 // Frames from a host.
 const (
 	KindHello   Kind = iota + 16 // a Hello in JSON: first, and again when it changes
-	KindBeat                     // the longest silence to come unless an answer is owed, then the host's slack, both in ms; the id is 1 if the host is in touch with a majority
+	KindBeat                     // the longest silence to come unless an answer is owed, the host's slack, and the Rest of the next receipt, which older hosts leave out, all in ms; the id is 1 if the host is in touch with a majority
 	KindReceipt                  // how many batches from this id on, and their service.Receipt
 	KindReply                    // a Reply in JSON, or nothing for an empty one
 	KindChunks                   // any number of a follow's id, a host's name and a record.Chunk

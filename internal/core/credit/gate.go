@@ -53,8 +53,12 @@ type Ticket[T any] struct {
 // Light reports whether a weight is no more than a trickle's.
 func Light(weight int) bool { return weight <= lightWeight }
 
-// Fits reports whether nothing waits, and this weight would not overfill the window.
+// Fits reports whether nothing waits, and this weight would not overfill the window. On a crowded path any room will do,
+// since the parts of a wave cost more than the whole, and a Cadence has the Body pay for it.
 func (g *Gate[T]) Fits(weight int) bool {
+	if g.window.Crowded {
+		weight = 1
+	}
 	return len(g.turns) == 0 && g.flying+weight <= g.window.Size()
 }
 

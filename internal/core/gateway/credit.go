@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -79,9 +80,36 @@ func (g *Gateway) settle(op *operation, r msg.Reply) {
 	case r.Err != nil:
 		g.gate.Release(&op.ticket)
 	default:
-		g.gate.SetPath(g.leaderStream.Path())
-		op.credit = g.gate.Answered(&op.ticket, g.member.Env.Now(), g.widest())
+		path, now := g.leaderStream.Path(), g.member.Env.Now()
+		g.gate.SetPath(path)
+		op.credit = g.gate.Answered(&op.ticket, now, g.widest())
+		g.pace(op, r.Receipt, path, now)
 	}
+}
+
+// pace charges the Body for a send that went all the way. One that crossed a plan has waited for that, and says nothing of the queues.
+func (g *Gateway) pace(op *operation, receipt *service.Receipt, path credit.Path, now time.Duration) {
+	if receipt != nil && receipt.Epoch != g.epoch {
+		g.epoch, g.plannedAt = receipt.Epoch, now
+	}
+	if op.launchedAt >= g.plannedAt || !path.Crowded {
+		g.cadence.Timed(now-op.launchedAt, time.Duration(op.credit.Quickest)*time.Millisecond, path, now)
+	}
+	g.cadence.Charge(op.ticket.Weight, op.light, op.launchedAt, now)
+	op.rest = g.cadence.Rest(op.light, now)
+	credit.Debug("W", g.member.View().Body.String()[:12], op.ticket.Weight, op.ids, (now - op.launchedAt).Milliseconds(), g.cadence.Q(), op.rest.Milliseconds(), path.Crowded, g.member.Condition.Shared, int(g.member.Condition.Hunger), op.credit.Quickest, g.epoch) //XDEBUG
+}
+
+// turnAway refuses a new wave if its Body has to rest, before any host has worked on it.
+func (g *Gateway) turnAway(op *operation) bool {
+	now := g.member.Env.Now()
+	wait := g.cadence.OpensAt(op.light) - now
+	if wait <= 0 || op.kind == msg.UpResend || g.member.Stopped {
+		return false
+	}
+	receipt := service.Receipt{Err: service.Overload("the Body has had its share of hosts that have more work than time", wait), Rest: g.cadence.Rest(op.light, now)}
+	g.member.Env.Post(func() { op.answered(0, int(op.ids), receipt) })
+	return true
 }
 
 // followWindow is the credit of a new subscription. The first get a whole window each, and later

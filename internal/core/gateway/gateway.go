@@ -57,6 +57,10 @@ type Gateway struct {
 	// gate holds the sends that wait for credit on the leader stream, and held is the weight of all that are unanswered.
 	gate credit.Gate[*operation]
 	held int
+	// cadence spaces the waves on crowded hosts. Receipts have had this epoch since plannedAt.
+	cadence   credit.Cadence
+	epoch     uint64
+	plannedAt time.Duration
 	// lastBulk has each sender's last send of blobs on this leader stream, until that is answered.
 	lastBulk map[uint64]*operation
 
@@ -118,6 +122,9 @@ type operation struct {
 	at       int
 	ticket   credit.Ticket[*operation]
 	credit   credit.Grant
+	// light is set if the whole wave was. It left at launchedAt, and its client should rest for so long after the answer.
+	light            bool
+	launchedAt, rest time.Duration
 	// excused is set once it has given its credit back early.
 	excused bool
 }
@@ -211,7 +218,7 @@ func (g *Gateway) Poll() {
 func (g *Gateway) launch(op *operation) {
 	at, found := g.sent.find(op.id)
 	invariant.Check(op.done != nil && !found, "only an unanswered operation is sent, once on each leader stream")
-	g.sent = slices.Insert(g.sent, at, op)
+	g.sent, op.launchedAt = slices.Insert(g.sent, at, op), g.member.Now
 	if op.by != g.caller {
 		g.caller = op.by
 		g.leaderStream.PutJSON(msg.UpCaller, 0, op.by)

@@ -29,6 +29,9 @@ func (g *Gateway) Send(wave service.Wave, answered service.Answered) {
 		op.ids, op.ticket.Weight = op.ids+1, op.ticket.Weight+credit.Weight(send.Count, len(send.Values))
 		bulky = bulky || blob.Needed(send.Values, g.member.Tuning.LargeBytes())
 	}
+	if op.light = credit.Light(op.ticket.Weight); !bulky && g.turnAway(op) { // large values go at their receivers' pace
+		return
+	}
 	if op.ids > 1 && !bulky && g.canHold(op) {
 		g.enqueue(op, op.receive)
 		return
@@ -55,7 +58,7 @@ func (op *operation) cut() []*operation {
 		send := readSend(r.Bytes())
 		batch := &operation{
 			id: op.id + uint64(len(batches)), ids: 1, kind: op.kind, payload: from[:len(from)-len(r.Rest())], order: send.Sender,
-			by: op.by, unsure: op.unsure, answered: op.answered, at: len(batches),
+			by: op.by, unsure: op.unsure, answered: op.answered, at: len(batches), light: op.light, launchedAt: op.launchedAt,
 		}
 		batch.ticket = credit.Ticket[*operation]{Item: batch, Sender: send.Sender, Weight: credit.Weight(send.Count, len(send.Values))}
 		batch.done, batches = batch.receive, append(batches, batch)
@@ -88,7 +91,7 @@ func (op *operation) receive(r msg.Reply) {
 	if r.Receipt != nil {
 		receipt = *r.Receipt
 	}
-	receipt.Err, receipt.Credit = r.Err, op.credit
+	receipt.Err, receipt.Credit, receipt.Rest = r.Err, op.credit, op.rest
 	if r.Err != nil && r.Err.Code == service.Overloaded {
 		receipt.Credit = credit.Exactly(credit.LeastGrant) // whatever follows a refused batch travels for nothing
 	}

@@ -94,6 +94,9 @@ type Receipt struct {
 	Final *uint64
 	// Credit, unless zero, is what each of their senders may have unanswered from now on.
 	Credit credit.Grant
+	// Rest, unless zero, is how long the client should send nothing, since the Body has had its share of crowded hosts.
+	// Only the gateway sets it.
+	Rest time.Duration `json:"-"`
 }
 
 // Follow names a stream and a place in it.

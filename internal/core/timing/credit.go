@@ -13,4 +13,8 @@ const (
 	LargeTurn = 10 * time.Second
 	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.
 	CreditPatience = 3 * time.Second
+	// On crowded hosts a Body rests between its waves, for up to LongestRest, which leaves a recovery its time.
+	// A wave then has the values of the last FreshTime, unless their senders would rather wait than be refused.
+	LongestRest = time.Second
+	FreshTime   = 500 * time.Millisecond
 )

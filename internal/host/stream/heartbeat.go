@@ -64,11 +64,8 @@ func (p *heartbeat) speak(out *protocol.Buffer, owing bool, slack time.Duration)
 	}
 	// The slack fades all the time, and is worth telling only by the step.
 	if p.fired || pledge != p.pledge || (slack-p.slack).Abs() > max(p.slack/4, timing.AnswerDelay) {
-		var majority uint64
-		if p.pledge, p.slack = pledge, slack; p.majority {
-			majority = 1
-		}
-		out.Numbers(protocol.KindBeat, majority, uint64(pledge.Milliseconds()), uint64(slack.Milliseconds()))
+		p.pledge, p.slack = pledge, slack
+		p.beat(out, 0)
 	}
 	if p.fired, p.valued = false, false; out.Len() == 0 {
 		return
@@ -77,6 +74,15 @@ func (p *heartbeat) speak(out *protocol.Buffer, owing bool, slack time.Duration)
 		pledge = p.brisk()
 	}
 	p.arm(pledge)
+}
+
+// beat repeats what the client was last told, and gives the rest that goes with the next receipt.
+func (p *heartbeat) beat(out *protocol.Buffer, rest time.Duration) {
+	var majority uint64
+	if p.majority {
+		majority = 1
+	}
+	out.Numbers(protocol.KindBeat, majority, uint64(p.pledge.Milliseconds()), uint64(p.slack.Milliseconds()), uint64(rest.Milliseconds()))
 }
 
 // brisk spends half of the slack on beating less often.

@@ -75,7 +75,12 @@ func (r *run) answered(at, count int, receipt body.Receipt) {
 	if r.left == 0 && receipt.Credit.Times > 0 && !r.came.IsZero() { // only a wave that went all the way has that
 		r.session.grant.Body.Host().WaveAnswered(time.Since(r.came) - time.Duration(receipt.Credit.Quickest)*time.Millisecond)
 	}
-	r.session.emit(share, func(out *protocol.Buffer) { out.Receipt(r.first+uint64(at), count, receipt) })
+	r.session.emit(share, func(out *protocol.Buffer) {
+		if receipt.Rest > 0 {
+			r.session.heartbeat.beat(out, receipt.Rest)
+		}
+		out.Receipt(r.first+uint64(at), count, receipt)
+	})
 }
 
 // check trusts nothing that the client encoded.
