@@ -95,8 +95,7 @@ func (g *Gateway) pace(op *operation, receipt *service.Receipt, path credit.Path
 	if op.launchedAt >= g.plannedAt || !path.Crowded {
 		g.cadence.Timed(now-op.launchedAt, time.Duration(op.credit.Quickest)*time.Millisecond, path, now)
 	}
-	g.cadence.Charge(op.ticket.Weight, op.light, op.launchedAt, now)
-	op.rest = g.cadence.Rest(op.light, now)
+	op.rest = g.cadence.Charge(op.ticket.Weight, op.light, op.launchedAt, now)
 	credit.Debug("W", g.member.View().Body.String()[:12], op.ticket.Weight, op.ids, (now - op.launchedAt).Milliseconds(), g.cadence.Q(), op.rest.Milliseconds(), path.Crowded, g.member.Condition.Shared, int(g.member.Condition.Hunger), op.credit.Quickest, g.epoch) //XDEBUG
 }
 

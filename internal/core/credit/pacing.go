@@ -1,0 +1,64 @@
+package credit
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Pacing ends once waves may come as often as shortestPeriod, and lets a tenth of the values through at longestPeriod.
+const shortestPeriod, longestPeriod = timing.QueueTime, 10 * timing.FreshTime
+
+var step = time.Duration(envInt("X_STEP", 200))
+var ease = time.Duration(envInt("X_EASE", 75))
+
+// Pacing is a client's side of the Cadence. It turns rests into waves that the host will admit: first fewer and fuller ones, and then
+// ones that leave out the oldest values. It eases off wave by wave, and not with time, so that it outlasts an outage and a change of
+// hosts. Its zero value is ready, and holds nothing back.
+type Pacing struct {
+	// period is the time in which FreshTime of values may be sent, or 0.
+	period time.Duration
+	// The last wave left at leftAt under the period before, and awaited is set until it has had a receipt.
+	leftAt, before time.Duration
+	awaited        bool
+}
+
+// Binds reports whether all values wait for NextWave.
+func (p *Pacing) Binds() bool { return p.period != 0 }
+
+// Left notes a wave.
+func (p *Pacing) Left(now time.Duration) { p.leftAt, p.before, p.awaited = now, p.period, true }
+
+// Answered takes a receipt, with its rest.
+func (p *Pacing) Answered(saved bool, rest, now time.Duration) {
+	if p.awaited && saved {
+		if p.period = p.period * ease / 100; p.period < shortestPeriod {
+			p.period = 0
+		}
+	}
+	if p.awaited = false; rest > 0 {
+		asked := min(now+rest-p.leftAt, longestPeriod) * timing.FreshTime / fresh(p.before)
+		p.period = min(max(p.period, asked), longestPeriod, max(p.before, timing.FreshTime)*step/100)
+	}
+}
+
+// NextWave is when that may leave. It waits for any receipt of the last, but not for all, and not for long,
+// so that a large value or a held input does not stop the others.
+func (p *Pacing) NextWave() time.Duration {
+	if p.awaited && p.Binds() {
+		return p.leftAt + timing.LongestRest
+	}
+	return p.leftAt + min(p.period, timing.LongestRest)
+}
+
+// Fresh is the age up to which values belong in the next wave, or 0 for any age.
+func (p *Pacing) Fresh() time.Duration {
+	if !p.Binds() {
+		return 0
+	}
+	return fresh(p.period)
+}
+
+func fresh(period time.Duration) time.Duration {
+	return timing.FreshTime * timing.LongestRest / max(period, timing.LongestRest)
+}
