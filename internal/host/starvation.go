@@ -1,12 +1,10 @@
 package host
 
 import (
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/lag"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // hunger tells a host that others hold up from one that only has much to do. The jobs of the
@@ -14,8 +12,6 @@ import (
 type hunger struct {
 	worked, cpu time.Duration
 	level       lag.Hunger
-	// recent has the levels of the last surveys, the newest first.
-	recent [timing.SlowSpell / surveyEvery]lag.Hunger
 }
 
 // review takes how long all jobs have run so far, and the process's CPU time.
@@ -30,11 +26,7 @@ func (h *hunger) review(worked, cpu time.Duration) lag.Hunger {
 		return level
 	}
 	h.level = min(max(h.level, grade(wanted)), grade(wanted+wanted/8)) // so that it does not flicker
-	copy(h.recent[1:], h.recent[:])
-	if h.recent[0] = h.level; h.level >= lag.MostHunger-1 {
-		return h.level
-	}
-	return max(slices.Min(h.recent[:]), min(h.level, lag.HeldUp))
+	return h.level
 }
 
 func processCPU() time.Duration {
