@@ -64,3 +64,37 @@ func TestNeitherAFlushNorARepeatWaitsForAHold(t *testing.T) {
 		}
 	})
 }
+
+// rest answers a batch as a crowded host does.
+func (h *actor) rest(id uint64, rest time.Duration) {
+	h.say(func(out *protocol.Buffer) { out.Numbers(protocol.KindBeat, 1, 1000, 0, uint64(rest.Milliseconds())) })
+	h.receipt(id, service.Receipt{Credit: credit.Exactly(1 << 20)})
+}
+
+func TestAfterARestOnlyASenderThatWaitsSendsItsOldValues(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		play(t, func(s *stage) {
+			h := s.host("a", true)
+			sender, began := h.sender(SenderOptions{RefuseWhenFull: refuses}, record.Sender{ID: 7}), time.Now()
+			sender.Send(1)
+			h.rest(h.expectBatch(7, 1, 1, false), 750*time.Millisecond)
+			sender.expect("1 saved")
+			for range 3 {
+				sender.Send(2)
+				time.Sleep(200 * time.Millisecond)
+				h.expectNothing()
+			}
+			if refuses { // They are 750, 550 and 350 ms old by then.
+				h.expectBatch(7, 4, 1, false)
+			} else {
+				h.expectBatch(7, 2, 3, false)
+			}
+			if took := time.Since(began); took < 750*time.Millisecond || took > 800*time.Millisecond {
+				s.Errorf("the next wave left after %v", took)
+			}
+			if time.Sleep(tick); refuses {
+				sender.expect("2 refused", "3 refused")
+			}
+		})
+	}
+}

@@ -59,6 +59,7 @@ type SenderOptions struct {
 	// slower than the sender narrows it, to what can be saved in about a second.
 	Window int
 	// RefuseWhenFull refuses a value that the window, or an overloaded Body, has no room for.
+	// On crowded hosts that includes one which has waited for half a second while newer ones came.
 	// By default Send waits for the first, and values wait for the second until their Timeout.
 	RefuseWhenFull bool
 }

@@ -9,9 +9,6 @@ import (
 // Pacing ends once waves may come as often as shortestPeriod, and lets a tenth of the values through at longestPeriod.
 const shortestPeriod, longestPeriod = timing.QueueTime, 10 * timing.FreshTime
 
-var step = time.Duration(envInt("X_STEP", 200))
-var ease = time.Duration(envInt("X_EASE", 75))
-
 // Pacing is a client's side of the Cadence. It turns rests into waves that the host will admit: first fewer and fuller ones, and then
 // ones that leave out the oldest values. It eases off wave by wave, and not with time, so that it outlasts an outage and a change of
 // hosts. Its zero value is ready, and holds nothing back.
@@ -32,13 +29,14 @@ func (p *Pacing) Left(now time.Duration) { p.leftAt, p.before, p.awaited = now, 
 // Answered takes a receipt, with its rest.
 func (p *Pacing) Answered(saved bool, rest, now time.Duration) {
 	if p.awaited && saved {
-		if p.period = p.period * ease / 100; p.period < shortestPeriod {
+		if p.period = p.period * 3 / 4; p.period < shortestPeriod {
 			p.period = 0
 		}
 	}
 	if p.awaited = false; rest > 0 {
 		asked := min(now+rest-p.leftAt, longestPeriod) * timing.FreshTime / fresh(p.before)
-		p.period = min(max(p.period, asked), longestPeriod, max(p.before, timing.FreshTime)*step/100)
+		// All clients meet a burst together, and would leave the hosts idle if each made up for it at once.
+		p.period = min(max(p.period, asked), longestPeriod, max(p.before, timing.FreshTime)*3/2)
 	}
 }
 

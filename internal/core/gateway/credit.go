@@ -96,17 +96,15 @@ func (g *Gateway) pace(op *operation, receipt *service.Receipt, path credit.Path
 		g.cadence.Timed(now-op.launchedAt, time.Duration(op.credit.Quickest)*time.Millisecond, path, now)
 	}
 	op.rest = g.cadence.Charge(op.ticket.Weight, op.light, op.launchedAt, now)
-	credit.Debug("W", g.member.View().Body.String()[:12], op.ticket.Weight, op.ids, (now - op.launchedAt).Milliseconds(), g.cadence.Q(), op.rest.Milliseconds(), path.Crowded, g.member.Condition.Shared, int(g.member.Condition.Hunger), op.credit.Quickest, g.epoch) //XDEBUG
 }
 
 // turnAway refuses a new wave if its Body has to rest, before any host has worked on it.
 func (g *Gateway) turnAway(op *operation) bool {
-	now := g.member.Env.Now()
-	wait := g.cadence.OpensAt(op.light) - now
-	if wait <= 0 || op.kind == msg.UpResend || g.member.Stopped {
+	wait := g.cadence.Wait(op.light, g.member.Now)
+	if wait == 0 || op.kind == msg.UpResend || g.member.Stopped {
 		return false
 	}
-	receipt := service.Receipt{Err: service.Overload("the Body has had its share of hosts that have more work than time", wait), Rest: g.cadence.Rest(op.light, now)}
+	receipt := service.Receipt{Err: service.Overload("the Body has had its share of hosts that have more work than time", wait), Rest: wait + timing.FreshTime}
 	g.member.Env.Post(func() { op.answered(0, int(op.ids), receipt) })
 	return true
 }

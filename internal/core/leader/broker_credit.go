@@ -14,6 +14,8 @@ type brokerCredit struct {
 	// window bounds the bytes of steps that are unsaved.
 	window  credit.Window
 	unsaved int
+	// cadence slows the publishers on a crowded host. None is ever refused.
+	cadence credit.Cadence
 	// feeds counts those of the unsaved steps.
 	feeds int
 	// held is set while a step waits for credit.
@@ -41,6 +43,9 @@ func (l *Leader) brokerHasCredit() bool {
 	}
 	if l.reviewQueues(); c.queue > timing.QueueTime {
 		gap = max(gap, min(c.queue/stepsPerQueue, timing.QueueTime))
+	}
+	if wait := c.cadence.Wait(false, l.member.Now); wait > 0 {
+		gap = max(gap, l.member.Now+wait-c.steppedAt)
 	}
 	c.held = c.unsaved >= c.window.Size() || c.feeds >= mostUnsavedFeeds || !l.member.Due(c.steppedAt+gap)
 	return !c.held
@@ -79,4 +84,6 @@ func (l *Leader) creditBroker(step *brokerStep) {
 	// The broker takes all clients' events in one order, so a window narrower than a lone flood's would speed none of them.
 	c.window.Path = credit.Path{Distance: l.peers.Distance(), Commit: l.quickest, Alone: true, Crowded: m.Condition.Crowded}
 	c.window.Answered(m.Now-step.at, step.ahead, m.Tuning.UnsavedBytes)
+	c.cadence.Timed(m.Now-step.at, l.quickest, c.window.Path, m.Now)
+	c.cadence.Charge(credit.Weight(step.Feeds, len(step.Record)), false, step.at, m.Now)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -107,5 +108,36 @@ func (w *world) returnBesideAQuietBody() {
 		w.fail("an untouched Body stalled for %v", slowest)
 	} else if slowest > time.Second {
 		w.fail("%s %v", slowedDown, slowest)
+	}
+}
+
+// Half of the senders heed their rests, and the others are turned away. The checker holds both to the promises, through a loss.
+func TestBodiesThatRestKeepTheirPromises(t *testing.T) {
+	testkit.Long(t)
+	rests := 0
+	for seed := range uint64(4) {
+		result := scripted(3, crowded(7, 150), func(w *world) {
+			for _, b := range w.bodies() {
+				for _, m := range b.machines {
+					m.amend(func(c *msg.Condition) { c.Shared, c.Crowded = true, true })
+				}
+			}
+			w.excuseAll(crowdedHosts)
+			end := w.surgeAll(crowdedLoad)
+			w.wait(5 * time.Second)
+			w.endure(3*time.Second, w.powerCut(w.leader()))
+			all(end, w.unload)()
+			for _, b := range w.bodies() {
+				for _, s := range b.senders {
+					rests += s.rests
+				}
+			}
+		})(seed)
+		if result.Failure != "" {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
+		}
+	}
+	if rests == 0 {
+		t.Error("no host asked for a rest")
 	}
 }

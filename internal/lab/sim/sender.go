@@ -27,6 +27,11 @@ type sender struct {
 	// gaveUp is set from when its host answers Unavailable until it has one with a majority.
 	gaveUp  *body.Error
 	tending bool
+	// pacing is heeded by every other sender. The rest ignore what their hosts ask.
+	pacing credit.Pacing
+	heeds  bool
+	// rests counts the receipts that asked for one.
+	rests int
 	// moved is when the sender last made progress or changed hosts.
 	moved time.Duration
 	// producedAt is when it last made a value of the ordinary load.
@@ -38,7 +43,7 @@ func (w *world) startSender(input string, pinned *machine) {
 	if pinned != nil {
 		via = pinned.name
 	}
-	s := &sender{client: client{world: w, pinned: pinned}, input: input, record: w.checker.Sender(input, via)}
+	s := &sender{client: client{world: w, pinned: pinned}, input: input, heeds: len(w.senders)%2 == 0, record: w.checker.Sender(input, via)}
 	w.senders = append(w.senders, s)
 	w.command(record.Command{OpenSender: &record.OpenSender{Input: input, Nonce: w.random.Uint64()}}, func(result record.Result) {
 		s.pipeline = pipeline.New(pipeline.Options{
@@ -109,7 +114,8 @@ func (s *sender) add() {
 }
 
 func (s *sender) flush() {
-	if s.via != nil && s.gaveUp == nil && s.pipeline.Due() {
+	if s.via != nil && s.gaveUp == nil && s.pipeline.Due() && s.now >= s.pacing.NextWave() {
+		s.pipeline.Fresh = s.pacing.Fresh()
 		// A client that leaves a host just after writing has two attempts under way at once.
 		if other := s.anyHost(); s.pinned == nil && other != nil && !s.pipeline.Flying() && s.last-s.told < 16 && s.oneIn(s.doubleSends) {
 			s.pipeline.Transmit(senderLink{s, other})
@@ -146,6 +152,7 @@ type senderLink struct {
 
 func (l senderLink) Launch(attempt uint64, batch record.Send, retry bool) {
 	link := l.link
+	l.pacing.Left(l.now)
 	l.host.send(batch, retry, func(receipt body.Receipt) {
 		if l.judge(batch, receipt); l.link == link {
 			l.cross(func() {
@@ -187,6 +194,12 @@ func (l senderLink) judge(batch record.Send, receipt body.Receipt) {
 }
 
 func (s *sender) received(attempt uint64, receipt body.Receipt) {
+	if receipt.Rest > 0 {
+		s.rests++
+	}
+	if s.heeds {
+		s.pacing.Answered(receipt.Err == nil, receipt.Rest, s.now)
+	}
 	if s.pipeline.Answer(attempt, &receipt); receipt.Err == nil {
 		s.moved = s.now
 	} else if receipt.Err.Code == body.Unavailable {
