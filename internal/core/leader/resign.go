@@ -64,6 +64,7 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 // wedged reports whether this leader's links keep coming back but carry nothing, as when they
 // pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
 // that a loss has made necessary, since the next leader could only carry it on, unless a link breaks again.
+// While a majority has stayed in touch the commit is only slow, and another leader would wait for the same holders.
 func (l *Leader) wedged() bool {
 	m, since := l.member, max(l.progressAt, l.pace.LaggedAt)
 	for _, p := range l.peers.All {
@@ -74,7 +75,11 @@ func (l *Leader) wedged() bool {
 	if l.speculative != nil && len(l.waiters) == 0 || !m.Due(since+timing.Wedge(l.peers.LongestTrip(l.saved.View.Holders)+m.Replica.WriteTime(m.Now))) {
 		return false
 	}
-	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
+	kept := func(replicaID uint64) bool {
+		p := l.peers.WithReplica(replicaID)
+		return l.peers.Ready(replicaID) && (p == nil || p.LostAt <= l.progressAt)
+	}
+	return !l.saved.View.Holders.Majority(kept) && slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
 		member := l.saved.View.MemberByKey(p.Key)
 		broke := p.LostAt > l.progressAt && p.Losses > 0 && (p.Up && p.Losses > 1 || !m.Replica.SendingSnapshot())
 		return broke && member != nil && l.saved.View.Holders.Votes(member.ReplicaID)
