@@ -20,7 +20,7 @@ type datedPlan struct {
 }
 
 // readChain checks the continuity chain, measures what the run added to it, and returns its plans.
-func (h *household) readChain(ctx context.Context) (plans []datedPlan) {
+func (h *household) readChain(ctx context.Context) []datedPlan {
 	var chain *bodyline.History
 	if err := persist(ctx, func() (err error) { chain, err = h.client.History(ctx); return err }); err != nil {
 		h.checker.Report(history.Stuck, "its history cannot be had: %v", err)
@@ -33,15 +33,21 @@ func (h *household) readChain(ctx context.Context) (plans []datedPlan) {
 		if rec.Time.After(h.run.Start) {
 			records, bytes = records+1, bytes+int64(len(rec.Record))
 		}
-		var command record.Command
-		if json.Unmarshal([]byte(rec.Record), &command) == nil && command.Plan != nil {
-			plans = append(plans, datedPlan{command.Plan, rec.Time.Sub(h.run.Start)})
-		}
 	}
 	h.checker.Chain("the leader", h.id, links)
 	if len(h.outages) > 0 {
 		h.run.digest.sample(recordsAdded, records)
 		h.run.digest.sample(recordBytes, bytes)
+	}
+	return h.plansOf(chain)
+}
+
+func (h *household) plansOf(chain *bodyline.History) (plans []datedPlan) {
+	for _, rec := range chain.Records {
+		var command record.Command
+		if json.Unmarshal([]byte(rec.Record), &command) == nil && command.Plan != nil {
+			plans = append(plans, datedPlan{command.Plan, rec.Time.Sub(h.run.Start)})
+		}
 	}
 	return plans
 }

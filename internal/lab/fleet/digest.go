@@ -33,6 +33,7 @@ const (
 	holdersHadChanged figure = ": holders had changed"
 
 	lostMajority     figure = "lost majority"
+	cutsWithdrawn    figure = "cuts withdrawn"
 	sidesChecked     figure = "sides checked"
 	rebootWaitTime   figure = "reboot wait"
 	vouches          figure = "vouches"

@@ -19,6 +19,8 @@ type Report struct {
 	history.Summary
 	WorstRecovery float64 `json:"worst_recovery_s"`
 	LostMajority  int64   `json:"lost_majority"`
+	// KeptMajority counts those of them in which the survivors showed that the holders had changed before the loss.
+	KeptMajority int64 `json:"kept_majority,omitempty"`
 	// Vouches counts the times that an owner ended a wait for a holder that had been replaced.
 	Vouches int64 `json:"vouches"`
 	// UntouchedPlans counts the plans of the calm, and those of Bodies that lost nothing in the first scenario.
@@ -134,7 +136,7 @@ func (d *Digest) Report() *Report {
 	r := &Report{
 		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
 		Vouches: d.Counts[vouches], LongWaits: d.Counts[longWaits],
-		LostMajority: d.Counts[lostMajority], UntouchedPlans: d.Counts[untouchedPlans],
+		LostMajority: d.Counts[lostMajority], KeptMajority: d.Counts[cutsWithdrawn], UntouchedPlans: d.Counts[untouchedPlans],
 		Figures: map[string]Distribution{}, Refusals: d.counted(refusedFor), PlanCauses: d.counted(unpromptedPlans),
 		Held: d.counted(heldBy), Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}

@@ -60,7 +60,9 @@ func (h *household) watch(ctx context.Context) {
 		switch outlook {
 		case loses:
 			h.run.digest.count(lostMajority, 1)
-			h.cut(at)
+			if cutAt := h.run.now(); h.cut(at) {
+				tasks.Go(func() { h.askSurvivors(ctx, at, cutAt, next) })
+			}
 		case lacks:
 			h.run.digest.count(lostMajority, map[bool]int64{false: 1}[lacked])
 		case keeps:
@@ -88,7 +90,7 @@ func (h *household) takeBearings(ctx context.Context) {
 func (h *household) foresee(at time.Duration, first bool) (prospect, []string) {
 	live := h.majority(at, h.away(at, at))
 	switch {
-	case live == nil && first: // only until its first loss are a Body's holders sure to stay as they were seen
+	case live == nil && first: // only until its first loss do a Body's holders seldom change from how they were seen
 		return loses, nil
 	case live == nil:
 		return lacks, nil

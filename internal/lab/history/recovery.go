@@ -302,6 +302,9 @@ type cut struct {
 	hosts []string
 	// woke holds when hosts that were paused could first learn of it.
 	woke map[string]time.Duration
+	// broken counts its violations, and kept has those of them that the summary lists.
+	broken int64
+	kept   []Violation
 }
 
 // Cut records that these hosts cannot reach a majority, or that nobody can if none are named.
@@ -309,7 +312,7 @@ type cut struct {
 func (c *Checker) Cut(now time.Duration, hosts ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cut = (&cut{now, hosts, map[string]time.Duration{}}); len(hosts) == 0 {
+	if c.cut = (&cut{since: now, hosts: hosts, woke: map[string]time.Duration{}}); len(hosts) == 0 {
 		c.watch = nil
 	}
 	for _, s := range c.senders {
@@ -330,6 +333,38 @@ func (c *Checker) Woke(now time.Duration, host string) {
 func (c *Checker) Heal() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.heal()
+}
+
+func (c *Checker) breakCut(format string, args ...any) {
+	listed := len(c.summary.First)
+	c.violate(Minority, format, args...)
+	c.cut.broken, c.cut.kept = c.cut.broken+1, append(c.cut.kept, c.summary.First[listed:]...)
+}
+
+// CutBroken reports whether the present Cut has had a violation.
+func (c *Checker) CutBroken() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cut != nil && c.cut.broken > 0
+}
+
+// WithdrawCut ends a Cut that the caller has shown to be its own mistake, and takes back the violations of that one.
+func (c *Checker) WithdrawCut() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cut == nil {
+		return
+	}
+	c.summary.Violations -= c.cut.broken
+	if c.summary.count(Minority, -c.cut.broken); c.summary.ByRule[Minority] == 0 {
+		delete(c.summary.ByRule, Minority)
+	}
+	c.summary.First = slices.DeleteFunc(c.summary.First, func(v Violation) bool { return slices.Contains(c.cut.kept, v) })
+	c.heal()
+}
+
+func (c *Checker) heal() {
 	c.cut = nil
 	for _, s := range c.senders {
 		s.barredFrom = 0
