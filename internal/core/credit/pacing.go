@@ -34,10 +34,9 @@ func (p *Pacing) Answered(saved bool, rest, now time.Duration) {
 		}
 	}
 	if p.awaited = false; rest > 0 {
-		asked := min(now+rest-p.leftAt, 2*longestPeriod) * timing.FreshTime / fresh(p.before)
+		asked := min(now+rest-p.leftAt, longestPeriod) * timing.FreshTime / fresh(p.before)
 		// All clients meet a burst together, and would leave the hosts idle if each made up for it at once.
-		// But a queue that asks for several times the period is that of a repair, which must not wait for the load.
-		p.period = min(max(p.period, asked), longestPeriod, max(max(p.before, timing.FreshTime)*3/2, asked*2/3))
+		p.period = min(max(p.period, asked), longestPeriod, max(p.before, timing.FreshTime)*3/2)
 	}
 }
 
