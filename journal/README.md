@@ -163,6 +163,7 @@ today's are in [performance](../docs/performance.md).
 | [A cheaper input](fleet-cost.md) | A wave takes one step on each host and fewer rounds, and its memory is asked for ahead. How dense a machine may be. |
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |
 | [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
+| [A rest between waves](cadence.md) | Crowded hosts keep their queues short in time, and give each Body an equal share. |
 | [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |

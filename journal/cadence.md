@@ -1,0 +1,98 @@
+# A rest between waves
+
+**On crowded hosts a Body now rests between its waves, and the host turns away what comes too early.** At about 1.3 times capacity that took a fleet's violations from between 43 and 125 to none in most runs. At twice capacity it serves ten times as much as before, but some recoveries are still late.
+
+## The problem
+
+Every queue was bounded in bytes, so nothing was refused until the queues held about a second. Each commit then took that long, and a repair needs a dozen in a row. A holder took up to 50 s to replace, and [a second disk could go first](bugs/slow-replacement-under-overload.md).
+Narrower credit cannot help: an input costs about 3.5 µs and a wave 2.6 ms, so smaller waves only make more work.
+
+## The rule
+
+- The gateway times each wave, and keeps a mean of how much longer than the quickest they take (`credit.Cadence`). Answers that crossed a plan are left out.
+- Past 80 ms, a wave costs a rest of the excess times its weight over 16 KiB. That is a window smaller than one wave, kept by pacing. All Bodies that meet one queue get the same rate at most, and one that asks for less never rests.
+- A wave that comes over 500 ms before the end of a rest is refused as `overloaded`, before any other host sees it. Senders that wait and sources try again. Repeats and large values are never refused, and light waves have an account of their own.
+- The receipt names the rest. The Go client then has one wave under way, at most a second apart, and a sender with `RefuseWhenFull` leaves out its oldest values (`credit.Pacing`). The rest travels as a further number in a beat, which older clients ignore. Nothing new is stored or sent between members.
+- The broker's steps pay by the same rule, and only ever wait.
+- It holds only while the leader's or the gateway's host is crowded, which needs five busy Bodies. A lone home never rests.
+
+## Runs
+
+    bodylab fleet --seed SEED --bodies N --full N --processes 25 --tick 100ms --threads 4 --warm-up 6s --calm 6s --closing 20s --scenario churn --duration 50s --dir /dev/shm
+
+Each fleet had four cores. *Served* is thousands of inputs a second, saved and delivered within 1 s, in the churn with a majority up.
+
+**On a quiet VM of 32 cores,** six fleets ran at once, and the builds in turn. Semicolons separate the seeds 321, 322 and 323. Capacity is about 100 Bodies.
+
+| Bodies | Build | Violations | Served | Not served in the calm, % | Worst replacement, s |
+|---|---|---|---|---|---|
+| 70 | `78350ae1` | 0; 0; 0 | 330; 330; 348 | 0; 0; 0 | 20; 3.9; 2.6 |
+| | Backing off at once | 0; 0; 0 | 341; **312**; 347 | 0; **0.9**; 0 | 2.4; 3.4; 1.7 |
+| 100 | `78350ae1` | 13; 8; 9 | 385; 370; 495 | 62; 0; 0 | 27; 8.4; 3.2 |
+| | Backing off at once | 0; 0; 0 | 464; 372; **473** | 2.0; **2.0**; 0 | 2.8; 5.1; 2.2 |
+| 130 | `78350ae1` | 70; 70; 43 | 85; 317; 509 | 95; 19; 5.6 | 45; 29; 6.6 |
+| | The same again | 103; 83; 50 | 74; 250; 423 | 98; 49; 17 | 47; 37; 6.3 |
+| | Backing off at once | 0; 0; 9 | 468; 388; 549 | 36; 30; 11 | 3.7; 5.2; 2.3 |
+| | **Kept** | 0; 0; **3** | 493; 419; 547 | 30; 30; 22 | 3.3; 5.6; 2.3 |
+| 200 | `78350ae1` | 523; 375; 212 | 1; 26; 65 | 100; 99; 98 | 56; 51; 49 |
+| | The same again | 325; 446; 197 | 4; 28; 56 | 100; 99; 98 | 51; 51; 44 |
+| | Backing off at once | 26; 119; 31 | 291; 279; 483 | 92; 94; 63 | 22; 27; 3.4 |
+| | **Kept** | **26; 54; 40** | 358; 263; 530 | 91; 95; 75 | 5.3; **27**; 3.1 |
+
+The calm begins 6 s after the load, which is too soon for a fleet at twice its capacity to have settled.
+
+**On a VM that others were loading,** whose speed varied by a third, capacity was about 115 Bodies. The seed is 301 unless it is named, and these are all the runs.
+
+| Build | Bodies | Violations | Served |
+|---|---|---|---|
+| `78350ae1` | 80; 110; 145; 220; 115 (305) | 0; 0; 125; 388; 0 | 387; 509; 375; 33; 555 |
+| An earlier prototype, in the Go client alone | 220 | 13 | 402 |
+| A rest past 75 ms, which the client forgets at the next timely receipt | 145; 220 | 0; 118 | 492; 385 |
+| The same in a calm of 24 s | 145; 220 | 0; 0 | 628; 563 |
+| With waves that pass whole; and whole in the client under any hold | 220 | 130; 242 | 320; 187 |
+| With waves at most 1 s apart; past 40 ms; that under a profiler | 220 | 183; 93; 134 | 241; 331; 269 |
+| The client eases off wave by wave, and the rest grows with the square of the queue past 50 ms; nearly linear | 220 | 0; 4 | 415; 367 |
+| The kept figures, with damped hunger | 115 (305) | 0 | 552 |
+| Backing off at once | 145 (301, 306, 307, 308) | 0; 0; 0; 0 | 482; 644; 615; 584 |
+| | 220 (301, 306, 307) | 0; 20; 34 | 568; 436; 625 |
+| **Kept** | 110; 145; 220 | 0; 0; **53** | 503; 619; 449 |
+
+A replacement that the schedule leaves without a majority waits for one, and is no violation. Such waits took up to 40 s in these runs.
+
+**Beside a starved machine** (`scripts/starved-machine`, 185 Bodies on eight cores):
+
+| Build | Seeds | Violations | Served |
+|---|---|---|---|
+| `78350ae1` | 302; 303 | 80; 15 | 746; 741 |
+| The square, with damped hunger | 302; 303; 304 | 16; 0; 0 | 769; 839; 816 |
+
+**The figures** were chosen on the quiet VM, with eight fleets at once. Each cell is violations and served, without and with damped hunger. With 220 Bodies the fleets together needed more memory than the VM had, by our estimate, so that column says little.
+
+| Free queue, ms; excess at which the square doubles the rest, ms; what a wave keeps of the period; longest step | 120 Bodies (313) | 150 (312) | 220 (311) |
+|---|---|---|---|
+| 50; 100; 0.75; 2 | 0, 489; 0, 519 | 2, 379; 129, 185 | 1,432, 3; 374, 19 |
+| 50; 1,000; 0.75; 2 | 0, 502; 0, 492 | 1, 417; 3, 428 | 713, 0; 268, 16 |
+| 80; 200; 0.75; 2 | 0, 516; 0, 483 | 3, 396; 3, 453 | 709, 8; 296, 27 |
+| 80; 1,000; 0.75; 1.5 (kept, without the square) | 0, 515; 0, 514 | 4, 446; 2, 354 | 1,312, 10; 129, 74 |
+| 50; 100; 0.75; 1.4 | 0, 504; 0, 487 | 13, 404; 1, 439 | 1,946, 1; 355, 28 |
+| 110; 100; 0.75; 2 | 0, 478; 0, 489 | 4, 427; 27, 400 | 748, 7; 521, 6 |
+| 75; 1,000; 0.88; 1.5 | 0, 490; 0, 477 | 23, 416; 2, 410 | 1,124, 5; 238, 58 |
+| 75; 200; 0.6; 2 | 0, 506; 0, 491 | 12, 383; 5, 439 | 675, 0; 660, 5 |
+
+They differ by little more than the noise, so the simplest was kept.
+
+## What lost
+
+- **A client without memory** ("Try a rest in proportion to the queue, which a client forgets at once"). We expected the host's mean to be enough. But one timely receipt, or a new gateway after an election, let the client send its whole backlog in fragments, just when the repair needed the time.
+- **The square** ("Try a steeper rest, which a client eases off wave by wave"). All clients met a burst together, fell to a tenth, and left the cores idle.
+- **Backing off at once** ("Let a client back off at once from a repair's queue"). It had no fewer violations on the quiet VM, and served less in four pairs of six.
+- **Damped hunger** ("Try announcing middling hunger only once it has lasted"). It showed no gain with 120 or 150 Bodies, and at 150 every calm was worse. It did better with 220, but ran second there, on a VM whose first round was far slower in both comparisons.
+- **Holding early waves in the gateway** was not built. They would have to keep their order with commands, and a refusal needs no queue.
+
+## Costs, and what is left
+
+- Below capacity a crowded host now refuses some inputs after a fault that it used to save late or in time: with 70 Bodies and seed 322, 10.8% were not served against 5.6%.
+- At twice capacity, nearly all the late recoveries that we read follow the end of a split or the return of all hosts. Catching up then fills the cores however little load is admitted.
+- The connections of one Body share one account, so a client that ignores its rests can crowd out a heavy one that heeds them. A Body whose clients use several members gets a share at each.
+- A client that marks new batches as repeats is bounded only by credit.
+- Not built: opening first the members that complete a majority, a join that names whom it replaces, and fewer of Raft's heartbeats. No hold, hunger level or class was removed, since the rule is switched on by the same signs of a crowd, and no removal was measured.
