@@ -56,3 +56,22 @@ func revokeUnseen(t *testing.T, a, b, c *Device) func(bodyline.Status) bool {
 	a.Reboot().Await("a wait", waits)
 	return waits
 }
+
+// See journal/bugs/revoked-token-vouches-unheard.md.
+func TestARevokedTokenCannotVouchWhereItsLeaderDiedBeforeTellingTheOther(t *testing.T) {
+	testkit.Long(t)
+	a, b, c := HoldersWithSums(t)
+	stolen := Issue(t, a.Dir, "owner")
+	a.Kill()
+	leader := b
+	if b.Await("a leader", LedBy("b", "c")).Leader == "c" {
+		leader = c
+	}
+	leader.Impose("link", "200ms")
+	leader.Do("token", "revoke", "owner")
+	leader.Kill() // The news that it is saved has yet to leave.
+	a.Reboot().Await("a wait", WaitsFor(leader.Name))
+	Expect(t, 1, "revoked", "", "vouch", "--token", stolen.Token, "--addr", stolen.Host.Addrs[0])
+	a.Do("vouch")
+	a.Await("a majority", HasMajority)
+}

@@ -16,7 +16,11 @@ and replays its log only under a leader. So a host now stores its View before it
 
 **A third hole.** The member that answered could be away, and the others have crashed before they stored their Views. One of any majority still has the record in its log, though it cannot know whether that was saved.
 So a replica now reads the unapplied end of its log as it starts, and from version 5 announces the height of any revocation there. No token passes until the View has that height, which takes a leader or a member that knows more.
-Having every holder store its View before it acknowledges would not do, since it does not know then that the record is saved. The cost is that honest tokens are refused in that state too.
+Having every holder store its View before it acknowledges would not do, since it does not know then that the record is saved. Honest tokens were refused in that state too, until [the canvass learnt which it ends](honest-token-cannot-vouch.md).
 `TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat` failed in 4 of 4 runs before.
+
+**A fourth hole,** found by reading (a model). A follower that had never restarted had logged the record, and its leader died after answering and before telling it. Only a start read the log, so the revoked token vouched.
+A holder without a leader now reads its unapplied entries too, while a peer waits after a reboot, and the canvass counts it only once it has given up its leader. Reading them in every election would slow each one.
+`TestARevokedTokenCannotVouchWhereItsLeaderDiedBeforeTellingTheOther` failed in 2 of 2 runs before. By reading, such a token can still set a secret on a host in that state, if no holder has rebooted and the rest are a majority that has yet to elect.
 
 **Test.** `TestARevokedTokenCannotVouchAtAMemberThatHearsNoNews`. Before the fix, its vouch exited 0.

@@ -58,8 +58,8 @@ func (m *Member) retireReadable() {
 func (m *Member) hidesNothing(p *peers.Peer, c view.Credential) bool {
 	g, leader := &p.Greeting, m.peers.Leading()
 	switch {
-	case !p.Blind:
-		return true
+	case !p.Blind: // It reads its log only once it has no leader, which it tells only members with a replica.
+		return m.leader != nil || leader != nil || g.End.Index != 0 || !g.Started || g.Last.Index == 0 || m.announced.ReplicaID == 0
 	case m.leader != nil:
 		return g.Term <= m.leader.Term()
 	case leader != nil:

@@ -1,6 +1,8 @@
 package body
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -114,6 +116,9 @@ func (m *Member) presence() msg.Presence {
 		now.Awaits, now.NewTerm, now.Ballot = m.check.Awaits(), m.check.NewTerm(), m.election.Ballot()
 	}
 	now.Rebooted, now.SilentKeeper = m.local.Replica != nil && m.local.Replica.Rebooted(), m.check.SilentKeeper()
+	if now.End.Index != 0 && slices.ContainsFunc(m.peers.All, func(p *peers.Peer) bool { return p.Greeting.Rebooted }) {
+		m.local.Replica.ReadRevocations() // Somebody may vouch. Other elections do not pay for this.
+	}
 	unseen := m.unseenRevocations()
 	if now.Revocation = unseen.Height; m.View().Version >= msg.RevokingSince {
 		now.Revoking = unseen.Listed

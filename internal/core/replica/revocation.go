@@ -19,30 +19,44 @@ type Revocations struct {
 	Height uint64
 	// Listed has them all as JSON, for judge.Outlasts. It is empty if they are too many, or cannot be read.
 	Listed string
+	// upTo is where the log ended when it was read.
+	upTo Position
 }
 
-// Revocations returns those among the entries that an earlier boot logged and this one has yet to apply.
+// Revocations returns those among the unapplied entries that an earlier boot logged, or that ReadRevocations has read.
 func (r *Replica) Revocations() Revocations {
-	if r.revocations.Height != 0 && (r.ledger == nil || r.Replayed()) {
-		r.revocations = Revocations{}
+	if r.revocations.Height != 0 && (r.ledger == nil || r.ledger.Index >= min(r.revocations.upTo.Index, r.log.last())) {
+		r.revocations = Revocations{upTo: r.revocations.upTo}
 	}
 	return r.revocations
+}
+
+// ReadRevocations adds those that this boot has logged. Their leader may have saved them, and gone before it could say so.
+func (r *Replica) ReadRevocations() {
+	switch {
+	case r.Ledger() == nil || r.revocations.upTo == r.Last():
+	case len(r.writes) > 0: // The log cannot be read until it is at rest.
+		r.revocations = Revocations{Height: math.MaxUint64, upTo: Position{Index: r.log.last()}}
+	default:
+		r.revocations = r.findRevocations()
+	}
 }
 
 // findRevocations reads the log past the ledger. What it cannot read may end any credential.
 func (r *Replica) findRevocations() (found Revocations) {
 	var list []judge.Revocation
-	height := r.ledger.View.Height
-	for next := r.ledger.Index + 1; next <= r.loaded; {
-		entries, err := r.Storage.Log.Entries(next, r.loaded+1, offlineBatchBytes)
+	height, last := r.ledger.View.Height, r.Last()
+	found.upTo = last
+	for next := r.ledger.Index + 1; next <= last.Index; {
+		entries, err := r.Storage.Log.Entries(next, last.Index+1, offlineBatchBytes)
 		if err != nil || len(entries) == 0 {
-			return Revocations{Height: math.MaxUint64}
+			return Revocations{Height: math.MaxUint64, upTo: last}
 		}
 		next += uint64(len(entries))
 		for _, entry := range entries {
 			commands, err := chainRecords(pb.EntryType(entry.Type), entry.Data)
 			if err != nil {
-				return Revocations{Height: math.MaxUint64}
+				return Revocations{Height: math.MaxUint64, upTo: last}
 			}
 			for _, command := range commands {
 				if height++; revokes(command) {
