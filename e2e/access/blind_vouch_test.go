@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -21,4 +22,20 @@ func TestOnlyALiveTokenVouchesWhileTheBlindHolderHasTheLongerLog(t *testing.T) {
 	pi.Await("the same wait", WaitsFor("server"))
 	Succeed(t, "vouch", "--token", honest.Token, "--addr", honest.Host.Addrs[0])
 	pi.Await("a majority", HasMajority)
+}
+
+// See journal/bugs/honest-token-cannot-vouch.md.
+func TestATokenVouchesWhileTheBlindHolderWithTheLongerLogHasRebootedToo(t *testing.T) {
+	if known.Bug(t, "the credential may have been revoked") {
+		return
+	}
+	server, pi, coop := WithRemote(t)
+	honest := pi.Confined("honest", "--role", "owner")
+	pi.Kill()
+	server.AwaitAway("pi")
+	SendNumbers(t, server.Dir, 4, 4)
+	KillTogether(server, coop)
+	coop.Reboot()
+	pi.Reboot().Await("a wait", WaitsFor("server"))
+	Succeed(t, "vouch", "--token", honest.Token, "--addr", honest.Host.Addrs[0])
 }

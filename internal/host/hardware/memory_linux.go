@@ -1,6 +1,7 @@
 package hardware
 
 import (
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
@@ -14,32 +15,31 @@ import (
 )
 
 // Memory returns the bytes that this process may use: the least of the machine's, its control groups' and its own limits.
-// It counts on no more than half of the address space that is left to it, since much of that is reserved and never used.
+// A 32-bit process counts on no more than half of its address space.
 func Memory() int64 {
-	least := min(math.MaxInt, groupMemory(os.DirFS("/")), softLimit(unix.RLIMIT_DATA))
+	space, data := mapped()
+	least := min(math.MaxInt, groupMemory(os.DirFS("/")), within(unix.RLIMIT_AS, space), within(unix.RLIMIT_DATA, data))
 	if info := new(unix.Sysinfo_t); unix.Sysinfo(info) == nil {
 		least = min(least, int64(info.Totalram)*int64(info.Unit))
-	}
-	if space := softLimit(unix.RLIMIT_AS); space != math.MaxInt64 {
-		least = min(least, max(space-reserved(), 0)/2)
 	}
 	return least
 }
 
-func softLimit(resource int) int64 {
+// within is half of what a resource limit leaves. Those count what is mapped, such as threads' stacks and memory that Go has given back.
+func within(resource int, taken int64) int64 {
 	var limit unix.Rlimit
-	if unix.Getrlimit(resource, &limit) != nil {
+	if unix.Getrlimit(resource, &limit) != nil || limit.Cur >= math.MaxInt64 {
 		return math.MaxInt64
 	}
-	return int64(min(limit.Cur, math.MaxInt64))
+	return max(int64(limit.Cur)-taken, 0) / 2
 }
 
-// reserved is the address space that the process had when it first asked. The Go runtime begins with over 1 GiB.
-var reserved = sync.OnceValue(func() int64 {
-	text, _ := os.ReadFile("/proc/self/statm") // Without it, none is counted.
-	size, _, _ := strings.Cut(string(text), " ")
-	pages, _ := strconv.ParseInt(size, 10, 64)
-	return pages * int64(os.Getpagesize())
+// mapped is the address space that the process had when it first asked, which is over 1 GiB, and the part of that for data.
+var mapped = sync.OnceValues(func() (space, data int64) {
+	text, _ := os.ReadFile("/proc/self/statm")
+	var other int64
+	_, _ = fmt.Sscan(string(text), &space, &other, &other, &other, &other, &data) // Without it, none is counted.
+	return space * int64(os.Getpagesize()), data * int64(os.Getpagesize())
 })
 
 // groupMemory is the lowest limit of the process's control groups, of either version, and of those above them.

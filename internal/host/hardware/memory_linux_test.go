@@ -38,7 +38,8 @@ func TestResourceLimitsBoundMemory(t *testing.T) {
 		t.Skip("a limit below what a 32-bit process counts on could end the test")
 	}
 	free := Memory()
-	for resource, limit := range map[int]int64{unix.RLIMIT_DATA: free - 1<<20, unix.RLIMIT_AS: reserved() + free} {
+	space, data := mapped()
+	for resource, limit := range map[int]int64{unix.RLIMIT_DATA: data + free, unix.RLIMIT_AS: space + free} {
 		var before unix.Rlimit
 		if err := unix.Getrlimit(resource, &before); err != nil {
 			t.Fatal(err)
