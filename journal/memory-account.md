@@ -21,6 +21,8 @@ Meanwhile its values wait on disk, as for any component without a host, and its 
 
 The allowance bounds timers, and separately calls and buffers, so a Body that uses all three can have more than it in all. The collector's garbage comes on top.
 
+In three alternating runs on a busy machine, `BenchmarkKind/debounce` took 2,032 to 2,204 ns without the counting and 2,032 to 2,606 with it. `BenchmarkInput/reference` for one Body took 314 to 516 and 346 to 453. The noise is too large to show the cost.
+
 ## Deliveries
 
 | Option | Verdict |

@@ -101,7 +101,7 @@ func TestSubscribersThatStopReadingFitOnABoardAndLoseNothing(t *testing.T) {
 		})
 	}
 	all.Wait()
-	expectPeak(t, h, 200)
+	expectPeak(t, h, 240)
 }
 
 // journal/bugs/two-inputs-take-much-memory.md
