@@ -103,7 +103,7 @@ func TestARemoteHolderGivesWayToAThirdHostAtHomeAndCanBeRemoved(t *testing.T) {
 	testkit.Long(t)
 	server, _, coop := WithRemote(t)
 	Mains(t, "board").Join(server, "sensor").HeldBy("server", "pi", "board")
-	coop.Await("that it keeps no copy", func(s bodyline.Status) bool { return s.Settled && !slices.Contains(s.Standbys, "coop") })
-	server.Do("remove", "coop")
+	coop.Await("that it stands by", func(s bodyline.Status) bool { return s.Settled && slices.Contains(s.Standbys, "coop") })
+	Expect(t, 0, "Its copy is deleted", "", "remove", "coop", "--dir", server.Dir)
 	ReceiveSums(t, server.Dir, 1, 3)
 }
