@@ -65,6 +65,9 @@ A replacement that the schedule leaves without a majority waits for one, and is 
 |---|---|---|---|
 | `78350ae1` | 302; 303 | 80; 15 | 746; 741 |
 | The square, with damped hunger | 302; 303; 304 | 16; 0; 0 | 769; 839; 816 |
+| **Kept** | 302; 303 | **9; 1** | 828; 827 |
+
+Those ten were recoveries of 5.3 to 8.7 s, and eight followed the return of all hosts at the end of the churn.
 
 **The figures** were chosen on the quiet VM, with eight fleets at once. Each cell is violations and served, without and with damped hunger. With 220 Bodies the fleets together needed more memory than the VM had, by our estimate, so that column says little.
 
