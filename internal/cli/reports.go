@@ -110,7 +110,7 @@ func showStatus(p *page, s *api.Status) {
 		p.line("One disk\t%s", s.DiskRisk)
 	}
 	if c := s.SealedCopy; c != nil {
-		p.line("Sealed copy\ton %s, %s; without the home, it opens with %s", c.On, c.State, cmp.Or(strings.Join(c.Keys, " or "), "no key"))
+		p.line("Sealed\tcopy on %s, %s; without the home, it opens with %s", c.On, c.State, cmp.Or(strings.Join(c.Keys, " or "), "no key"))
 	}
 	if s.SleepRisk != "" {
 		p.line("Sleepers\t%s", s.SleepRisk)
