@@ -38,7 +38,7 @@ Small boards were not measured.
 
 ## What is left
 
-A host's key has since [moved to its memory](bugs/stolen-broker-host-allows-guesses.md), so the figures above hold for a failover, and no longer for a lone host's restart. An imported weak hash allows quick guesses until its user first connects. A recovered Body's hosts have new keys, so each user is slow once there.
+A host's key has since [moved to its memory](bugs/stolen-broker-host-allows-guesses.md), so the figures above hold for a failover, and no longer for a lone host's restart. An imported hash has since been [wrapped after all](bugs/imported-hash-stays-weak.md). A recovered Body's hosts have new keys, so each user is slow once there.
 
 ## What a user sees
 

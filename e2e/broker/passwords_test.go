@@ -15,7 +15,10 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -78,6 +81,30 @@ func TestABackupHasOnlyStrongHashesAndEveryBrokerHostAQuickOne(t *testing.T) {
 	awaitSeals(first, 1)
 
 	check(first.Recovered(t)) // Its host can open no seal.
+}
+
+// journal/bugs/imported-hash-stays-weak.md
+func TestAnImportedHashAllowsNoQuickGuessesBeforeItsFirstUse(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := BrokerHosts(t, 1)[0]
+	sum, text := sha512.Sum512([]byte("glow"+"twelve bytes")), base64.StdEncoding.EncodeToString
+	weak := "$6$" + text([]byte("twelve bytes")) + "$" + text(sum[:])
+	Succeed(t, "mqtt", "import", "--passwords", Write(t, "passwords", "imported:"+weak), "--dir", h.Dir)
+	c, err := client.Connect(client.Options{Dir: h.Dir})
+	Must(t, err)
+	defer c.Close()
+	Must(t, c.SetMQTTUsers(t.Context(), api.MQTTUser{Name: "posted", Hash: weak}))
+	for _, name := range []string{"imported", "posted"} {
+		user, digest := backedUpUser(t, h, name), ident.Sum([]byte(weak))
+		if strings.Contains(user.Hash, text(sum[:])) || bytes.HasPrefix(digest[:], user.Stamp) {
+			t.Errorf("a backup has the weak hash of %s, or its digest: %+v", name, user)
+		}
+		if code := NextPacket[*packets.Connack](DialWire(t, h.Addr, As(name, "Glow", ""))).ReasonCode; code == 0 {
+			t.Errorf("%s got in with a wrong password", name)
+		}
+		ConnectWire(t, h.Addr, As(name, "glow", ""))
+	}
 }
 
 // journal/bugs/stolen-broker-host-allows-guesses.md

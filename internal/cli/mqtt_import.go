@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host/mosquitto"
+	"github.com/hearthnet/bodyline/internal/host/password"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -74,7 +76,7 @@ func (a *app) mqttImport() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "import", Short: "Take over the users and rules in Mosquitto's files", Args: takes(0, 0),
 		Long: "Users of the same names are replaced, and others stay. If either file has a mistake, nothing changes.",
-		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+		RunE: a.connected(func(ctx context.Context, c *client.Client, _ []string) error {
 			if passwordPath+aclPath == "" {
 				return usagef("give --passwords, --acl or both")
 			}
@@ -87,6 +89,13 @@ func (a *app) mqttImport() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for i, user := range users { // A host would wrap only so many in one request.
+				if users[i].Hash, err = password.Wrap(user.Hash); err != nil || ctx.Err() != nil {
+					return cmp.Or(err, context.Cause(ctx))
+				}
+			}
+			ctx, cancel := a.bounded(ctx)
+			defer cancel()
 			present, err := c.MQTTUsers(ctx)
 			if err != nil {
 				return err

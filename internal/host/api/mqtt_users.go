@@ -113,14 +113,31 @@ func storedUser(user api.MQTTUser, replaced record.BrokerUser, issuer view.Issue
 	return stored, nil
 }
 
+// wrapHashes keeps hashes that are quick to guess out of the log.
+func wrapHashes(users []api.MQTTUser, v *view.View) (err error) {
+	for i, user := range users {
+		if users[i].Hash, err = password.Wrap(user.Hash); err != nil {
+			return api.Errorf(body.Rejected, "%.100q: %v", user.Name, err)
+		}
+		if password.IsWrapped(users[i].Hash) && v.Version < password.WrappedSince {
+			return api.Errorf(body.Rejected, "a Body stores imported hashes safely only from version %d; upgrade every host first", password.WrappedSince)
+		}
+	}
+	return nil
+}
+
 // setMQTTUsers saves all of a list, or none.
 func setMQTTUsers(r *Request) (any, error) {
 	var users []api.MQTTUser
 	if err := r.decodeUpTo(maxMQTTUserBytes, &users); err != nil {
 		return nil, err
 	}
-	if plain := slices.DeleteFunc(slices.Clone(users), func(u api.MQTTUser) bool { return u.Password == "" }); len(plain) > maxPlainPasswords {
-		return nil, api.Errorf(body.Rejected, "one request has at most %d passwords that are not hashed; send the rest in others", maxPlainPasswords)
+	isCheap := func(u api.MQTTUser) bool { return u.Password == "" && !password.NeedsWrapping(u.Hash) }
+	if len(slices.DeleteFunc(slices.Clone(users), isCheap)) > maxPlainPasswords {
+		return nil, api.Errorf(body.Rejected, "one request has at most %d passwords or hashes; send the rest in others, or use `bodyline mqtt import`", maxPlainPasswords)
+	}
+	if err := wrapHashes(users, r.Body.View()); err != nil {
+		return nil, err
 	}
 	return r.change(func(r *Request) (any, error) {
 		answer, err := brokerUsers(r)

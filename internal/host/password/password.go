@@ -30,8 +30,10 @@ var errMalformed = errors.New("the hash is damaged or cut short")
 
 // Hash is a salted hash of a password.
 type Hash struct {
-	sum    []byte
-	derive func(password []byte) []byte
+	salt, sum []byte
+	// encoding is that of the sum in the hash's text.
+	encoding *base64.Encoding
+	derive   func(password []byte) []byte
 	// Slow is set if checking it takes longer than Quick.
 	Slow bool
 }
@@ -57,6 +59,34 @@ func argon2id(password, salt []byte, passes, kib uint32, lanes uint8, bytes uint
 // IsOwn reports whether a hash is of the kind that New makes.
 func IsOwn(hash string) bool { return strings.HasPrefix(hash, ownPrefix) }
 
+// wrappedPrefix begins an imported hash whose sum has been replaced by the Body's own hash of that sum.
+const wrappedPrefix = "$wrapped"
+
+// WrappedSince is the first version whose hosts can check a wrapped hash.
+const WrappedSince = 7
+
+// IsWrapped reports whether a hash is of the kind that Wrap makes.
+func IsWrapped(hash string) bool { return strings.HasPrefix(hash, wrappedPrefix+"$") }
+
+// NeedsWrapping reports whether a hash may be quicker to guess than the Body's own.
+func NeedsWrapping(hash string) bool { return hash != "" && !IsOwn(hash) && !IsWrapped(hash) }
+
+// Wrap makes a hash as slow to guess as the Body's own, without knowing its password. One hash always gives the same result.
+func Wrap(hash string) (string, error) {
+	if !NeedsWrapping(hash) {
+		return hash, nil
+	}
+	inner, err := Parse(hash)
+	if err != nil {
+		return "", err
+	}
+	return wrappedPrefix + hash[:strings.LastIndex(hash, "$")+1] + inner.encoding.EncodeToString(inner.wrap(inner.sum)), nil
+}
+
+func (h *Hash) wrap(sum []byte) []byte {
+	return argon2id(sum, h.salt, ownPasses, ownKiB, 1, uint32(len(sum)))
+}
+
 func stretch(password, salt []byte, rounds int) []byte {
 	sum, _ := pbkdf2.Key(sha512.New, string(password), salt, rounds, sha512.Size) // If it fails, the sum matches nothing.
 	return sum
@@ -67,8 +97,17 @@ func (h *Hash) Matches(password []byte) bool {
 	return subtle.ConstantTimeCompare(h.derive(password), h.sum) == 1
 }
 
-// Parse reads a hash: SHA-512 as Mosquitto 1 writes it, PBKDF2 as Mosquitto 2 does, or Argon2id.
+// Parse reads a hash: SHA-512 as Mosquitto 1 writes it, PBKDF2 as Mosquitto 2 does, Argon2id, or one of those wrapped.
 func Parse(text string) (*Hash, error) {
+	hash, err := parseBare(strings.TrimPrefix(text, wrappedPrefix))
+	if err == nil && IsWrapped(text) {
+		inner := hash.derive
+		hash.Slow, hash.derive = true, func(password []byte) []byte { return hash.wrap(inner(password)) }
+	}
+	return hash, err
+}
+
+func parseBare(text string) (*Hash, error) {
 	switch fields := strings.Split(text, "$"); {
 	case len(fields) < 3 || fields[0] != "":
 		return nil, errors.New("the password is not hashed; `mosquitto_passwd -U` hashes a file of plain ones")
@@ -100,7 +139,7 @@ func parseSHA512(fields []string) (*Hash, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Hash{sum: sum, derive: func(password []byte) []byte {
+	return &Hash{salt: salt, sum: sum, encoding: base64.StdEncoding, derive: func(password []byte) []byte {
 		sum := sha512.Sum512(slices.Concat(password, salt))
 		return sum[:]
 	}}, nil
@@ -115,7 +154,9 @@ func parsePBKDF2(fields []string) (*Hash, error) {
 	case rounds > maxRounds:
 		return nil, fmt.Errorf("the hash has over %d iterations", maxRounds)
 	}
-	return &Hash{sum: sum, Slow: rounds > quickRounds, derive: func(password []byte) []byte { return stretch(password, salt, rounds) }}, nil
+	return &Hash{salt: salt, sum: sum, encoding: base64.StdEncoding, Slow: rounds > quickRounds, derive: func(password []byte) []byte {
+		return stretch(password, salt, rounds)
+	}}, nil
 }
 
 func parseArgon(fields []string) (*Hash, error) {
@@ -132,7 +173,7 @@ func parseArgon(fields []string) (*Hash, error) {
 	case memory > maxArgonKiB || passes > maxArgonPasses:
 		return nil, fmt.Errorf("the hash needs over %d MiB or %d passes", maxArgonKiB>>10, maxArgonPasses)
 	}
-	return &Hash{sum: sum, Slow: true, derive: func(password []byte) []byte {
+	return &Hash{salt: salt, sum: sum, encoding: base64.RawStdEncoding, Slow: true, derive: func(password []byte) []byte {
 		return argon2id(password, salt, passes, memory, lanes, uint32(len(sum)))
 	}}, nil
 }

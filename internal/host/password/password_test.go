@@ -62,3 +62,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAWrappedHashTakesTheSamePasswordAndIsWrappedOnce(t *testing.T) {
+	for _, bare := range []string{"$7$101" + salted, argon} {
+		wrapped, err := Wrap(bare)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hash, err := Parse(wrapped)
+		if err != nil || !hash.Slow || !hash.Matches([]byte("password")) || hash.Matches([]byte("passwore")) {
+			t.Errorf("%s gave %+v and %v", wrapped, hash, err)
+		}
+		if again, _ := Wrap(wrapped); again != wrapped {
+			t.Errorf("%s was wrapped again", wrapped)
+		}
+		if _, err := Parse(wrappedPrefix + wrapped); err == nil {
+			t.Error("a hash was taken in two wrappings")
+		}
+	}
+}
