@@ -27,4 +27,4 @@ The highest rate went from 25,000 and 21,250 to 18,750, 17,500 and 18,750. One m
 **Still open.** Both were found by reading.
 
 - A block that holds a value back, such as a `delay`, forgets a lateness of under a second, so that a Body which keeps up stores none. The same threshold also tells which waits follow the date (`Lateness.End`), so that needs a field of its own first. `TestAValueThatComesUnderASecondLateLeavesAWaitAsOld` is marked to fail.
-- The kernel dates only a socket's last byte. So if a host is stopped for under a second, a later packet hides that much of an earlier one's wait. It has no test.
+- The kernel dates only a socket's last byte. So if a host is stopped for under a second, a later packet hides that much of an earlier one's wait. `TestAMessageAgesThroughAShortPauseOfItsHost` holds a reader for 300 ms on a real socket. A lone message counts all of that, and one that another follows counts none, which is marked to fail.

@@ -31,6 +31,8 @@ Since the host keeps some of the bounds, a confined job no longer outlives it. T
 
 **What is left.** A command can pass its memory, or the free part of a disk, by what it takes in about 0.1 s. If memory runs out meanwhile, the kernel ends the command first. The kernel's buffers are estimated, at 256 KiB for each open descriptor.
 Files in an offered folder do not count toward `allow disk`.
+`TestAGuestsFilesCountTowardItsAllowanceOfDisk` is marked to fail: a command writes 16 MiB under an allowance of 8. The passing peak of memory has no test, since nothing can place it between two of the host's looks.
+A control group, where one is delegated, would bound the memory exactly. That has not been built.
 
 **Cost.** A system that gives ordinary users no namespaces now runs no confined command. A running command does not see a drive that is mounted later, and keeps hold of one that is unmounted. Other users' files appear to it as `nobody`'s.
 
