@@ -381,7 +381,7 @@ A silent host is given up sooner. Memory has grown, mostly by pages of a larger 
 | NATS, and two cores | `18963c24` | `bc550b5` | 108, 15 and 8; the first version's 568, 8 and 18 |
 | Other conditions, shapes and bulk work | `a1bd16d9` | `5e5ee99` | 181, 0 and 1; the release's 875, 2 and 0 |
 
-The rate of webhooks, the bursts and the gaps were not taken again after `7c093fb0`.
+The rate of webhooks (30,000 a second), the bursts and the gaps were not taken again after `7c093fb0`.
 
 - **Four seconds on two cores cannot show a difference of a tenth.** The same code took 93, 139 and 119 µs. An earlier 16% between two commits was blamed on traces for that reason. In runs of 30 s, four at once, builds without a tracer took 110, 108 and 126 µs in turn, and those with one 99, 124 and 120. Both wrote about 450 bytes an input.
 - **Draining a backlog takes more memory than it did:** 169, 217 and 194 MiB against 145, 164 and 153. We did not find out why.
