@@ -25,6 +25,7 @@ today's are in [performance](../docs/performance.md).
 | [One holder or three](holders-choice.md) | A join that would make the house depend on a sleeper waits for the owner's choice. |
 | [Sleepers](sleepers.md) | Seats, the lead and work go to the members that stay on. |
 | [Versions](versions.md) | A version gates what is written, never a verdict. |
+| [What version 7 costs](costs-of-version-7.md) | Its fixes take about 2% more CPU in one house, and lengthen the p99. |
 | [Rolling binaries out](rollout.md) | The old binary guards the new, and versions are held until all have tried it. |
 | [Retired settings](retired-settings.md) | A setting is cut without stopping a house. |
 | [Households' programs](household-programs.md) | A rollout replaces only what its operator sent. |

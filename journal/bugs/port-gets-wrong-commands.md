@@ -15,4 +15,9 @@ Now nothing is created under `/dev`, except in `/dev/shm`, or under a name that 
 
 The rest is kept in the host's memory, and is dropped if the port is plugged in anew. So a stump still meets the next line if the host restarts while its port is stuck.
 
+## Still open
+
+An independent tester (a model) then showed that the rest is written however late: an UNLOCK became a whole line 20 s after its expiry, and after `settle drop`. The fix stays, since the old bug was worse. It sent the same stump just as late, and lost the next command with it, unreported.
+Once a stump is in the port's buffer, every later newline ends it in some way. The remedy is to make none, by writing a line only while the port's output queue is empty. A pseudo-terminal always says that it is, so that needs a real port to test. `TestALineThatAPortTookInPartIsNotFinishedAfterItsExpiry` is marked to fail.
+
 **Tests.** `TestACommandWaitsForAPortThatIsUnplugged` and `TestALineThatAPortTookInPartIsFinishedBeforeTheNext`.

@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // RestoreStory restores a blind holder's copy at random moments, while a large state changes faster than the uplink can follow.
@@ -121,7 +122,7 @@ func (r *restorer) restore() (*ledger.Ledger, blob.Files, error) {
 func (r *restorer) check() {
 	l, files, err := r.restore()
 	if err != nil {
-		r.fail("the sealed copy restores nothing: %v", err)
+		r.fail("%s: the sealed copy restores nothing: %v", history.Missing, err)
 		return
 	}
 	read := func(stored []byte) []byte {
@@ -146,7 +147,7 @@ func (r *restorer) check() {
 		stored := read(l.State(c, []byte(strconv.Itoa(page))))
 		switch n := beatOf(stored); {
 		case n < r.had[page]:
-			r.fail("page %d is restored as of beat %d, though the holder had it as of beat %d", page, n, r.had[page])
+			r.fail("%s: page %d is restored as of beat %d, though the holder had it as of beat %d", history.Missing, page, n, r.had[page])
 		case n > r.count || n > 0 && (n%pages != uint64(page) || !bytes.Contains(stored, pageOf(n))):
 			r.fail("page %d of beat %d was never written so, by beat %d", page, n, r.count)
 		case n <= r.savedBeat():

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
@@ -48,5 +49,20 @@ func requireLines(t *testing.T, from *bufio.Reader, lines ...string) {
 		if got, err := from.ReadString('\n'); strings.TrimSpace(got) != want {
 			t.Fatalf("the device got %d bytes that end in %q, and not a line of %d: %v", len(got), got[max(0, len(got)-10):], len(want), err)
 		}
+	}
+}
+
+func TestALineThatAPortTookInPartIsNotFinishedAfterItsExpiry(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "became a whole line after its expiry") {
+		return
+	}
+	port, long := testkit.NewPort(t), strings.Repeat("x", 200_000)
+	r := rig.New(t, `file "it" { ; from = in ; path = %q ; line = value ; expiry = "5s" ; }`, port.Path)
+	if err := r.Act(long); err == nil { // That takes 10 s.
+		t.Fatal("a port that nobody reads took all")
+	}
+	go func() { _ = r.Act("STATUS") }()
+	if line, _ := bufio.NewReader(port).ReadString('\n'); strings.TrimSpace(line) == long {
+		t.Error("the command became a whole line after its expiry")
 	}
 }
