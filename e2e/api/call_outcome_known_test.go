@@ -11,5 +11,13 @@ func TestARepeatedCallLearnsOfALargeFailureThatHasBeenRead(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "the call gave 504, and its repeat 504") {
 		return
 	}
-	failAfterATimeout(t, 90_000)
+	failAfterATimeout(t, "call = value.call, rest = range(0, 90000)")
+}
+
+// See journal/bugs/call-told-of-anothers-failure.md.
+func TestACallLearnsOfAFailureWhoseIDLiesInAnInnerRecord(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the call gave 504, and its repeat 504") {
+		return
+	}
+	failAfterATimeout(t, "rest = 1")
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -82,16 +83,16 @@ func TestARepeatedCallGetsItsAnswerInAWiderType(t *testing.T) {
 	}
 }
 
-// failAfterATimeout has a call fail once its first try has gone, with so many numbers beside its id. A monitor then reads that failure.
-func failAfterATimeout(t *testing.T, numbers int) {
+// failAfterATimeout has a call fail once its first try has gone, with these fields beside its order. A monitor then reads that failure.
+func failAfterATimeout(t *testing.T, fields string) {
 	testkit.Long(t)
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")
 	const source = `input "order" { type = { call = string, seats = int } }
-map "wrapped" {; from = order; to = { order = value, rest = range(0, %d) }; needs = [%s];}
+map "wrapped" {; from = order; to = { order = value, %s }; needs = [%s];}
 map "priced" {; from = wrapped; to = { call = value.order.call, seats = 1 %% value.order.seats };}
 output "news" {; from = priced; keep = "1h";}`
-	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, numbers, `"display"`), ";", "\n"))
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, fields, `"display"`), ";", "\n"))
 	app := Issue(t, d.Dir, "use")
 	first, _ := app.CurlCallWithin("100ms", "key", 0)
 	d.Do("offer", "--add", "display")
@@ -104,5 +105,27 @@ output "news" {; from = priced; keep = "1h";}`
 // See journal/bugs/read-failure-leaves-call-unknown.md.
 func TestARepeatedCallLearnsOfAFailureThatHasBeenRead(t *testing.T) {
 	t.Parallel()
-	failAfterATimeout(t, 1)
+	failAfterATimeout(t, "call = value.call")
+}
+
+// An order of no seats cancels the call that it names, and fails. See journal/bugs/call-told-of-anothers-failure.md.
+func TestACallIsNotToldOfTheFailureOfAValueThatQuotesIt(t *testing.T) {
+	testkit.Long(t)
+	NeedCurl(t)
+	t.Parallel()
+	const source = `input "order" { type = { call = string, seats = int } }
+map "sorted" {; from = order; to = { call = value.seats == 0 ? "other" : value.call, seats = value.seats, about = { call = value.call } };}
+map "priced" {; from = sorted; to = { call = value.call, seats = 1 % value.seats };}
+output "news" {; from = priced; keep = 1;}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(source, ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	first, _ := app.CurlCall("key", 2)
+	id := regexp.MustCompile(`[0-9a-f]{32}`).FindString(d.Do("recv", "news", "--count", "1"))
+	d.Send("order", fmt.Sprintf(`{"call":%q,"seats":0}`, id))
+	app.CurlCall("next", 2)
+	Eventually(t, "the first answer to go", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
+	if again, _ := app.CurlCallWithin("3s", "key", 2); first != 200 || again != 504 {
+		t.Errorf("the call gave %d, and its repeat %d", first, again)
+	}
 }

@@ -7,8 +7,8 @@ That tester also saw a 504 for a failed value whose id lay in an inner record.
 
 **Cause.** Only a try stored an outcome with the key, and it found failures only in `errors`. It looked for the id only at the top of a failed value.
 
-**Fix.** From version 7, the judge keeps a failure with the key of each call whose id it has, in the record that saves the failure. A repeat takes those as if it had found them in `errors`, so [the program's shape](repeated-call-changes-outcome.md) still decides whether one is final.
-A call keeps the failures of up to four components. The id may lie at any depth: a value can hold another call's id only behind a component whose failures are never final.
+**Fix.** From version 7, the judge keeps a failure with the key of its call, in the record that saves the failure. A repeat takes those as if it had found them in `errors`, so [the program's shape](repeated-call-changes-outcome.md) still decides whether one is final.
+A call keeps the failures of up to four components. At first the id could lie at any depth, which [gave a wrong answer](call-told-of-anothers-failure.md) and was undone.
 
 | Option | Why not, on paper |
 |---|---|

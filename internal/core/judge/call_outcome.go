@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -31,31 +30,27 @@ func (b *Metadata) conclude(c *record.Conclude) (record.Result, *record.Rejectio
 	return record.Result{Outcome: sender.Outcome, Setbacks: sender.Setbacks}, nil
 }
 
-// mostSetbacks bounds the components whose failure one call keeps, and the calls that one failure is noted for.
+// mostSetbacks bounds the components whose failure one call keeps.
 const mostSetbacks = 4
 
-// noteSetbacks keeps a failure with the calls whose ids it has, since it may be read before any try has seen it.
+// noteSetback keeps a failure with its call, since it may be read before any try has seen it.
 // See journal/bugs/read-failure-leaves-call-unknown.md.
-func (b *Metadata) noteSetbacks(failure []byte, component, cause string) {
-	const idBytes = 32
-	for range mostSetbacks {
-		_, failure, _ = bytes.Cut(failure, []byte(record.BeforeCallID))
-		if len(failure) <= idBytes {
-			return
+func (b *Metadata) noteSetback(failure []byte, component, cause string) {
+	_, id := record.ReadFailedCall(failure)
+	if id == "" {
+		return
+	}
+	for i := range b.Graph.Components {
+		spec := &b.Graph.Components[i]
+		if !spec.TakesSends() || !strings.Contains(spec.Inbox, record.CallField) {
+			continue
 		}
-		for i := range b.Graph.Components {
-			spec := &b.Graph.Components[i]
-			if !spec.TakesSends() || !strings.Contains(spec.Inbox, "call") {
-				continue
-			}
-			name := record.KeySender(b.View.FirstName(spec.Name), string(failure[:idBytes]))
-			s, _ := b.senderOf(&record.OpenSender{Input: spec.Name, Name: name})
-			if s == nil || !s.isKeyed() || s.Outcome != nil || len(s.Setbacks) == mostSetbacks ||
-				slices.ContainsFunc(s.Setbacks, func(earlier record.Setback) bool { return earlier.Component == component }) {
-				continue
-			}
-			b.unshelve(s)
-			s.Setbacks = append(slices.Clip(s.Setbacks), record.Setback{Component: component, Cause: record.Clip(cause)})
+		s, _ := b.senderOf(&record.OpenSender{Input: spec.Name, Name: record.KeySender(b.View.FirstName(spec.Name), id)})
+		if s == nil || !s.isKeyed() || s.Outcome != nil || len(s.Setbacks) == mostSetbacks ||
+			slices.ContainsFunc(s.Setbacks, func(earlier record.Setback) bool { return earlier.Component == component }) {
+			continue
 		}
+		b.unshelve(s)
+		s.Setbacks = append(slices.Clip(s.Setbacks), record.Setback{Component: component, Cause: record.Clip(cause)})
 	}
 }

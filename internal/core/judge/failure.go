@@ -42,7 +42,7 @@ func (b *Metadata) appendFailures(failures []byte, explains map[int]uint64) (cau
 			b.countUnread(component, size)
 		}
 		b.hearFailure(component, cause)
-		b.noteSetbacks(text, component, cause)
+		b.noteSetback(text, component, cause)
 		if seq, doubted := explains[position]; doubted {
 			causes[seq] = fmt.Sprintf("%.200s", cause) // there may be thousands, and the error stream has the rest
 		} else {

@@ -36,9 +36,6 @@ func KeySender(firstName, key string) string {
 	return fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(firstName+" "+key)))
 }
 
-// BeforeCallID comes before a call's id in the JSON of a value.
-const BeforeCallID = `"call":"`
-
 // Setback is a failure of a value that has a call's id. Its Cause is clipped.
 type Setback struct {
 	Component string `json:"component" since:"7"`

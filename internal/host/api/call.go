@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
@@ -21,8 +22,6 @@ import (
 // A call is a send, and a watch for the value that comes of it. No host remembers one: the Body's log
 // has its value once, and its output keeps the answer. See journal/apps.md.
 const (
-	// callField carries a call's id through the program.
-	callField = "call"
 	// A call waits callPatience for its answer, or as long as it asks, up to longestCall.
 	callPatience = 30 * time.Second
 	longestCall  = 10 * time.Minute
@@ -45,7 +44,7 @@ func carriesCall(typeText string) bool {
 	if err != nil {
 		return false
 	}
-	i, found := t.FieldIndex(callField)
+	i, found := t.FieldIndex(record.CallField)
 	return found && t.Fields()[i].Type.Equal(value.StringType)
 }
 
@@ -54,12 +53,12 @@ func callPathOf(program *body.Program, input string) (callPath, error) {
 	if c, err := access.Find(program, input); err != nil || c.Edge != shape.Input {
 		return callPath{}, api.Errorf(body.Rejected, "the program has no input named %q", input)
 	} else if !carriesCall(c.Inbox) {
-		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, callField)
+		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, record.CallField)
 	}
 	paths := callPathsThrough(program, input, func(c *shape.Component) bool { return c.Name == input })
 	switch {
 	case len(paths) != 1:
-		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
+		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, record.CallField, len(paths))
 	case !paths[0].keeps: // or it would fill the Body, since calls acknowledge nothing
 		return callPath{}, api.Errorf(body.Rejected, `the output that answers %s must say how long it keeps answers, as in keep = "1h"`, input)
 	}
@@ -132,7 +131,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	}
 	firstName := r.Body.View().FirstName(input)
 	id := callID(r, firstName)
-	content := fmt.Appendf(nil, "{%q:%q%s", callField, id, afterID)
+	content := fmt.Appendf(nil, "{%q:%q%s", record.CallField, id, afterID)
 	d, leave, err := s.deskOf(r, program)
 	if err != nil {
 		return nil, err
@@ -203,18 +202,12 @@ func (r *Request) callValue() ([]byte, error) {
 		return nil, err
 	}
 	var fields map[string]json.RawMessage
-	if json.Unmarshal(content, &fields) != nil || fields == nil || fields[callField] != nil {
-		return nil, api.Errorf(body.Rejected, "a call takes a JSON object without the field %s, which the host fills in", callField)
+	if json.Unmarshal(content, &fields) != nil || fields == nil || fields[record.CallField] != nil {
+		return nil, api.Errorf(body.Rejected, "a call takes a JSON object without the field %s, which the host fills in", record.CallField)
 	}
 	// The caller's own text goes on, so that the input judges it as it would any send.
 	if len(fields) > 0 {
 		return append([]byte{','}, content[1:]...), nil
 	}
 	return content[1:], nil
-}
-
-// isOfCall reports whether a record has the id in its own field.
-func isOfCall(text []byte, id string) bool {
-	var fields map[string]json.RawMessage
-	return json.Unmarshal(text, &fields) == nil && string(fields[callField]) == `"`+id+`"`
 }

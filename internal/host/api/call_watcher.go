@@ -1,9 +1,7 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 	"sync"
@@ -111,14 +109,14 @@ func (d *callWatcher) run(open context.Context, all *desks, grant access.Grant, 
 
 func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body, fail func(error)) (err error) {
 	d.answers, err = openFinder(ctx, c, d.output, fail, func(got client.Delivery, id string) (callResult, bool) {
-		return callResult{answer: got}, isOfCall(got.Value, id)
+		return callResult{answer: got}, record.CallOf(got.Value, "") == id
 	})
 	if err != nil {
 		return err
 	}
 	d.failures, err = openFinder(ctx, c, shape.Errors, fail, func(got client.Delivery, id string) (callResult, bool) {
-		var f record.Failure
-		if json.Unmarshal(got.Value, &f) != nil || !bytes.Contains(f.Value, []byte(record.BeforeCallID+id+`"`)) { // It may lie within another record.
+		f, failed := record.ReadFailedCall(got.Value)
+		if failed != id {
 			return callResult{}, false
 		}
 		return d.failureAt(ctx, b, f.Component, f.Cause)
