@@ -19,8 +19,8 @@ If there is none, the session is *settled*, and the date follows the client's pi
 **Cost.** A client that neither receives above QoS 0 nor publishes at QoS 2 gives no proof. Each of its repeats counts as old, however quick the failover was, and expires with a report if it meets an expiry. `78350ae1` carried many of those out.
 A first sending is never affected, nor is a message without an expiry. The date is stored from version 7. Before that, an election makes every session's repeats old until its next proof.
 
-**Gain.** A lasting session's progress is no longer stored for each message that it publishes, nor is a digest worked out at QoS 1. Its trail of up to 14 KB goes when the session next changes.
-At version 6 the broker writes `lost_at` as a year ago, so that a leader of `78350ae1`, which would find no trail, also takes repeats for old.
+**Gain.** From version 7, a lasting session's progress is no longer stored for each message that it publishes, nor is a digest worked out at QoS 1. Its trail of up to 14 KB goes when the session next changes.
+At version 6 the broker still writes the trail, for a leader of `78350ae1`. A `lost_at` of a year ago [was not enough](bugs/going-back-renews-repeat.md).
 
 **Found on the way.** The mark of a repeat is an event of its own, and was kept only in memory. An election between it and its message made the repeat new. It is now stored with the date (`TestARepeatKeepsItsMarkThroughAnElection`).
 

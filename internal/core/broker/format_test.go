@@ -21,8 +21,8 @@ var rewrite = flag.Bool("rewrite", false, "renew the tables of the newest versio
 
 var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables6.txt", 7: "testdata/tables7.txt"}
 
-// tablesWithoutTrails are those of version 6 as this build writes them. They lack the dates of repeats, all of which were optional.
-const tablesWithoutTrails = "testdata/tables6_without_trails.txt"
+// tablesForGoingBack are those of version 6 as this build writes them. They differ in the dates of repeats.
+const tablesForGoingBack = "testdata/tables6_for_going_back.txt"
 
 func atEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
 	for at := version.Oldest; at <= version.Newest; at++ {
@@ -44,7 +44,7 @@ func fillEveryTable(r *rig) {
 	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
 	m := r.client(meter)
 	if r.facts.View.Version >= brokerlink.RepeatsSince {
-		for range 16 {
+		for range trailPage {
 			m.publish(message{Topic: "unheard", QoS: 1}, "fills a page")
 		}
 	}
@@ -96,7 +96,7 @@ func checkFormat(t *testing.T, at version.Number) {
 	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
-		if len(r.saved[table]) == 0 && table != trailTable {
+		if len(r.saved[table]) == 0 && (table != trailTable || at == brokerlink.RepeatsSince) {
 			t.Errorf("table %d has %d keys", table, len(r.saved[table]))
 		}
 	}
@@ -107,7 +107,7 @@ func checkFormat(t *testing.T, at version.Number) {
 	}
 	file := tablesFiles[at]
 	if at == brokerlink.RepeatsSince {
-		file = tablesWithoutTrails
+		file = tablesForGoingBack
 	}
 	if got := r.saved.String(); got != readTables(t, file) {
 		t.Fatalf("the tables differ from %s:\n%s", file, got)

@@ -19,6 +19,7 @@ func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 	wait := b.heardAfter
 	if ok && message.QoS > 0 {
 		wait = b.ageOnEntry(s, e.Packet)
+		b.extendTrail(s, e.Packet, &message, wait)
 	}
 	switch {
 	case !ok:

@@ -122,26 +122,16 @@ func (p *progress) appendRepeats(data []byte) []byte {
 	return wire.AppendUints(wire.AppendBool(data, p.backstop.settled), uint64(p.duplicate))
 }
 
-// readRepeats finds no backstop in what version 6 stored, but may find pages of a trail.
+// readRepeats finds no backstop in what version 6 stored, but may find a trail.
 func (p *progress) readRepeats(r *wire.Reader) {
-	const mostPages = 64
 	var at view.Noted
 	if r.More() {
 		at = view.Noted{At: r.Int(), Epoch: r.Uint()}
 	}
 	if r.More() {
-		p.trailPages = min(r.Uint(), mostPages)
-		for range r.Count() {
-			_, _, _, _ = r.Uint(), r.Uint(), r.Uint(), r.Int()
-		}
+		p.trail.read(r)
 	}
 	if r.More() {
 		p.backstop, p.duplicate = backstop{at, r.Bool()}, uint16(r.Uint())
-	}
-}
-
-func (b *Broker) dropTrail(s *session) {
-	for ; s.trailPages > 0; s.trailPages-- {
-		b.store.replace(trailTable, pairKey(s.id, s.trailPages-1), nil)
 	}
 }

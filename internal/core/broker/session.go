@@ -46,8 +46,7 @@ type terms struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// HeardAt is when that connection's host was last heard. An input's is its fedAt, for as long as its lineup has a queue.
 	HeardAt view.Noted `json:"heard_at,omitzero"`
-	// LostAt is only written, and only at version 6. It tells a leader of that release that a repeat may be of any age.
-	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
+	formerDoubts
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`
 	// Grace is the least delay of its will, in seconds.
@@ -88,8 +87,8 @@ type progress struct {
 	backstop            backstop
 	// duplicate is the identifier of the message that comes next, if the client has marked that as a repeat.
 	duplicate uint16
-	// trailPages is how many version 6 has left. They go when the session next changes.
-	trailPages uint64
+	// trail is kept only at version 6. After that it goes when the session next changes.
+	trail trail
 }
 
 type session struct {
@@ -224,7 +223,6 @@ func (b *Broker) wake(s *session) {
 // touch has the step store a session's progress.
 func (b *Broker) touch(s *session) {
 	if !s.isChanged {
-		b.dropTrail(s)
 		s.isChanged, b.changed = true, append(b.changed, s)
 		b.stepDue = min(b.stepDue, b.facts.Now+lingerTime)
 	}
@@ -239,6 +237,9 @@ func (b *Broker) touchTerms(s *session) {
 
 func (b *Broker) storeSession(s *session) {
 	var terms, progress []byte
+	if s.deleted || !b.writesTrails() {
+		b.dropTrail(s)
+	}
 	if !s.deleted {
 		progress = s.encode(make([]byte, 0, 256), b.facts.View.Version >= backstopSince)
 	}
@@ -246,9 +247,7 @@ func (b *Broker) storeSession(s *session) {
 	if s.termsChanged {
 		if !s.deleted {
 			stored := s.terms
-			if stored.LostAt = (view.Noted{}); b.facts.View.Version == brokerlink.RepeatsSince && s.Port == nil {
-				stored.LostAt = b.at(b.facts.Now - untimedAge)
-			}
+			stored.formerDoubts = b.doubtsOf(s)
 			terms = wire.MustJSON(&stored)
 		}
 		b.store.replace(sessionTable, numberKey(s.id), terms)
@@ -268,9 +267,9 @@ func (p *progress) encode(data []byte, dated bool) []byte {
 		data = wire.AppendUints(data, uint64(g.packet), g.place)
 	}
 	if dated {
-		data = p.appendRepeats(data)
+		return p.appendRepeats(data)
 	}
-	return data
+	return p.trail.append(data)
 }
 
 func (p *progress) decode(data []byte) error {

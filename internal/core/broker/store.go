@@ -29,7 +29,7 @@ const (
 	largeTable        = record.BrokerLarge     // by message: one that is too large to copy
 	usesTable         = record.BrokerTable(11) // by message: how many items and batches name it
 	departureTable    = record.BrokerTable(12) // by session: a departure, in JSON; since version 5
-	trailTable        = record.BrokerTable(13) // by session and number: a page of its last messages; only version 6 wrote these
+	trailTable        = record.BrokerTable(13) // by session and number: a page of its last messages; only at version 6
 	tableCount        = 14
 )
 
