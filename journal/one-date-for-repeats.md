@@ -19,6 +19,17 @@ If there is none, the session is *settled*, and the date follows the client's pi
 **Cost.** A client that neither receives above QoS 0 nor publishes at QoS 2 gives no proof. Each of its repeats counts as old, however quick the failover was, and expires with a report if it meets an expiry. `78350ae1` carried many of those out.
 A first sending is never affected, nor is a message without an expiry. The date is stored from version 7. Before that, an election makes every session's repeats old until its next proof.
 
+An independent tester (a model) asked whether a fact that the broker already has could date such a client's repeats. None can, once its connection has ended.
+
+| Fact | Why it bounds nothing |
+|---|---|
+| A ping that follows an answer | A client pings by its own timer, also on a link that has lost that answer. Nor does a second ping show that it heard the first's answer, since MQTT only advises it to hang up. |
+| The start of a clean session | MQTT tells a client to forget its messages then, but Paho repeats them. That is [the first bug](bugs/clean-repeat-outlives-expiry.md). |
+| A new message, or a spell without repeats | A client may send new messages before its repeats, and hold those back over a whole connection. |
+
+So a repeat after a break of a second looks like one that was held for hours (`TestAPlainPublishersQuickRepeatIsCarriedOutOnlyIfItHasNoExpiry`). Publishing at QoS 2 gives the proof.
+One fact does serve within a connection: a repeat with the identifier of its last new message is no older than that. The leader keeps this in memory only, since storing it would cost a write for each message.
+
 **Gain.** From version 7, a lasting session's progress is no longer stored for each message that it publishes, nor is a digest worked out at QoS 1. Its trail of up to 14 KB goes when the session next changes.
 At version 6 the broker still writes the trail, for a leader of `78350ae1`. A `lost_at` of a year ago [was not enough](bugs/going-back-renews-repeat.md).
 

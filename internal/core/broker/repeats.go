@@ -70,13 +70,23 @@ func (b *Broker) noteUnanswered(s *session, from view.Noted) {
 	}
 }
 
+// sending is a message's first sending.
+type sending struct {
+	packet uint16
+	at     view.Noted
+}
+
 // ageOnEntry is that of the message above QoS 0 that is in hand.
 func (b *Broker) ageOnEntry(s *session, packet uint16) time.Duration {
 	if s.duplicate != packet {
-		b.noteUnanswered(s, b.at(b.facts.Now-b.heardAfter))
+		s.latest = sending{packet, b.at(b.facts.Now - b.heardAfter)}
+		b.noteUnanswered(s, s.latest.at)
 		return b.heardAfter
 	}
 	from := s.backstop.at
+	if s.latest.packet == packet { // The client took that identifier then, so it has no older message under it.
+		from = s.latest.at
+	}
 	b.touch(s) // The mark is used up.
 	b.noteUnanswered(s, from)
 	earliest, sure := b.facts.View.Clock.Earliest(from)

@@ -174,6 +174,24 @@ func TestARepeatThatNothingBoundsCountsAsOld(t *testing.T) {
 	}
 }
 
+// The phone's answers and pings show nothing, so the broker cannot tell this repeat from one that it has held for hours.
+func TestAPlainPublishersQuickRepeatIsCarriedOutOnlyIfItHasNoExpiry(t *testing.T) {
+	for _, h := range []hello{{Client: "phone", Clean: true}, lasting("phone")} {
+		r := newRig(t)
+		lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(h)
+		phone.command(1, "lock")
+		lock.expect("door=lock q0 for 100s")
+		phone.quit(0)
+		r.wait(time.Second)
+		phone = r.client(h)
+		phone.repeat(1, "unlock")
+		phone.send(brokerlink.Duplicate, 2, nil)
+		phone.send(brokerlink.Publish, 2, message{Topic: "door", QoS: 1, Payload: []byte("ring")}.Encode())
+		lock.expect("door=ring q0")
+		r.expectReports(expiredRepeat)
+	}
+}
+
 func TestARepeatKeepsItsMarkThroughAnElection(t *testing.T) {
 	r := newRig(t)
 	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(lasting("phone"))
@@ -377,8 +395,12 @@ func TestARepeatKeepsItsAgeBehindANewMessage(t *testing.T) {
 		r, phone := publishBeforeRepeats(t, arrived)
 		lock := r.client(hello{Client: "lock"}, filter{Text: "door"})
 		phone.repeatOnce()
-		phone.repeat(2, "ring") // Before MQTT 5, a client may also repeat on the same connection.
+		phone.repeat(2, "ring") // Only the last leader saw its first sending.
 		lock.expect("door=unlock q0 for 70s", "door=ring q0 for 70s")
+		phone.command(3, "knock")
+		phone.repeat(3, "knock") // Before MQTT 5, a client may also repeat on the same connection.
+		phone.repeatOnce()
+		lock.expect("door=knock q0 for 100s", "door=knock q0 for 100s", "door=unlock q0 for 70s")
 	}
 }
 

@@ -111,6 +111,8 @@ type session struct {
 	// unsure counts the fleeting deliveries in the batches that its listener has not settled.
 	unsure int
 	probe  probe
+	// latest is the last new message above QoS 0 that this leader has had from its connection.
+	latest sending
 	// oldReceipts are those of the Body that this one was recovered from.
 	oldReceipts []receipt
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
