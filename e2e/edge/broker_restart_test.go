@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -30,12 +32,17 @@ func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
 func TestAHomeStaysHealthyWhileAnOutputThatNobodyReadsWaitsForSubscribers(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	h := up(t, 1, lampOutput, testbroker.Start(t).URL, "")
-	h.hostOf("lamp")
-	h.send(1, 3)
-	time.Sleep(timing.TroublePatience + 4*time.Second)
-	if troubles := h.status().Troubles; len(troubles) > 0 {
-		t.Errorf("its troubles are %+v", troubles)
+	for name, setting := range map[string]string{"without an expiry": "", "with an expiry": `expiry = "10m"`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := up(t, 1, lampOutput, testbroker.Start(t).URL, setting)
+			h.hostOf("lamp")
+			h.send(1, 3)
+			time.Sleep(timing.TroublePatience + 4*time.Second)
+			if troubles := h.status().Troubles; len(troubles) > 0 {
+				t.Errorf("its troubles are %+v", troubles)
+			}
+		})
 	}
 }
 
@@ -46,7 +53,9 @@ func TestACommandThatExpiresWhileItWaitsForASubscriberIsReported(t *testing.T) {
 	h := up(t, 1, lampOutput, testbroker.Start(t).URL, `expiry = "2s"`)
 	h.hostOf("lamp")
 	h.send(7, 7)
-	if failure := h.recv("errors", 1)[0]; !strings.Contains(failure, `"cause":"expired`) || !strings.Contains(failure, "7") {
-		t.Errorf("the error stream has %s", failure)
+	var failure record.Failure
+	must(t, json.Unmarshal([]byte(h.recv("errors", 1)[0]), &failure))
+	if failure.Component != "lamp" || !strings.HasPrefix(failure.Cause, "expired") || string(failure.Value) != `{"payload":"7","request":7,"topic":"lamp"}` {
+		t.Errorf("%s has failed on %s: %s", failure.Component, failure.Value, failure.Cause)
 	}
 }

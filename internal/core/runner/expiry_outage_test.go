@@ -333,6 +333,9 @@ func TestAnyUntimedOutageDuringAWaitPutsItsAgeInDoubt(t *testing.T) {
 	o.restartUnsynced()
 	o.live(o.now + int64(time.Minute))
 	o.ages(-1)
+	o.tellLater("in", "2")
+	o.live(o.now + int64(3*time.Minute))
+	o.ages(-1, 0)
 	o.restartUnsynced()
-	o.ages(-1)
+	o.ages(-1, -1)
 }
