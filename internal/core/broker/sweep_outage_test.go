@@ -2,6 +2,7 @@ package broker
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,19 +35,28 @@ func TestOnlyAnOutputsQueuedMessageExpiresAtAnOutageOfDoubtfulLength(t *testing.
 func TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet(t *testing.T) {
 	for _, c := range []struct {
 		// run is that of a command which has ended a wait since the outage.
-		run  uint64
-		set  time.Duration
-		want []string
-	}{{0, 3 * time.Hour, nil}, {2, 3 * time.Hour, nil}, {0, 0, []string{"door=open q1 for 600s"}}, {2, 0, []string{"door=open q1 for 600s"}}} {
+		run uint64
+		// unsynced leaves the outage's length in doubt, which not even such a command outlasts.
+		unsynced bool
+		set      time.Duration
+		want     []string
+	}{
+		{0, false, 3 * time.Hour, nil}, {2, false, 3 * time.Hour, nil}, {2, true, 3 * time.Hour, nil}, {2, true, 0, nil}, {0, true, 0, nil},
+		{0, false, 0, []string{"door=open q1 for 600s"}}, {2, false, 0, []string{"door=open q1 for 600s"}},
+	} {
 		r, lock := newRig(t), lasting("lock")
 		r.client(lock, filter{Text: "door", QoS: 1}).leave()
 		v, born := r.facts.View, view.Noted{At: r.facts.Time, Epoch: 1, Run: c.run}
-		v.Plan = view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1}}
+		v.Plan = view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1, Unsynced: c.unsynced}}
 		v.Clock = v.Clock.After(&v.Plan)
 		command := record.SavedOrigin{Origin: record.Origin{Birth: record.Birth{Noted: born}}, HasBirth: true}
 		value := wire.AppendBytes(wire.AppendBool(wire.AppendInt(wire.AppendBytes(wire.AppendBool(nil, false), "open"), 1), false), "door")
 		r.broker.program.Metadata().Graph, r.broker.program.Metadata().Flows = graph.Empty, slices.Grow(r.broker.program.Metadata().Flows, 1)[:1]
-		r.broker.publishValue(&session{terms: terms{Port: &port{expiry: 10 * time.Minute}}}, &record.Chunk{First: 1, Count: 1, Origins: command.AppendRun(nil, 1)}, value)
+		output := &session{terms: terms{Port: &port{expiry: 10 * time.Minute}}, isReady: true, isChanged: true} // So it is neither tended nor stored.
+		r.broker.publishValue(output, &record.Chunk{First: 1, Count: 1, Origins: command.AppendRun(nil, 1)}, value)
+		if reported := strings.Contains(output.cause, `"open" to "door", because it expired: it waited through an outage`); reported != c.unsynced {
+			t.Errorf("for %+v, the output's report is %q", c, output.cause)
+		}
 		r.settle()
 		if c.set != 0 {
 			v.Plan = view.Plan{Epoch: 3, Retiming: &view.Retiming{By: int64(c.set), Synced: true}}
