@@ -36,6 +36,7 @@ type outlet struct {
 	over bool
 	// heldSince is from when orders have waited for an acknowledgement, or 0.
 	heldSince time.Duration
+	life      signOfLife
 }
 
 // newOutlet starts with the orders given.
@@ -63,7 +64,7 @@ func (o *outlet) step() {
 		return
 	}
 	if o.orders = o.ch.takeOrders(o.orders); o.over && !o.isOverdue() {
-		o.orders = o.orders[:0]
+		o.orders, o.life = o.orders[:0], signOfLife{}
 	}
 	if o.over || len(o.orders) == 0 || o.isHeld() {
 		o.busy.Unlock()
@@ -76,7 +77,7 @@ func (o *outlet) step() {
 			return nil // What comes before the end must still go out.
 		})
 		if err = errors.Join(err, failure); done && err == nil && len(o.owed) == 0 {
-			o.wrote()
+			o.wrote(o.cork.Written())
 			o.busy.Unlock()
 			return
 		}
@@ -100,6 +101,10 @@ func (o *outlet) isPrompt() bool {
 
 func (o *outlet) writeOrders() error {
 	count := o.writable()
+	if !o.watch(o.orders[:count]) {
+		count = 0
+	}
+	o.life.remove(0, count)
 	err := o.obeyAll(o.orders[:count])
 	if o.orders = slices.Delete(o.orders, 0, count); len(o.orders) == 0 && cap(o.orders) > 64 { // a burst should leave nothing behind
 		o.orders = nil
@@ -111,9 +116,9 @@ func (o *outlet) writeOrders() error {
 // writeRest does whatever the loop could not, after the error that it met there.
 func (o *outlet) writeRest(err error) {
 	if _, failure := o.cork.Write(nil); err == nil && failure == nil {
-		o.wrote()
+		o.wrote(o.cork.Written())
 		err = o.writeOrders()
-		o.wrote()
+		o.wrote(o.cork.Written())
 	} else {
 		err = errors.Join(err, failure)
 	}

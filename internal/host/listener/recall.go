@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,28 +12,38 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
-// The kernel resends what was written until the client's link returns, and only a reset takes it back. So a delivery that
-// expires is written only to a socket that owes nothing, and nothing follows it until the client's machine has it.
-// A reset then discards that one write. See journal/bugs/decided-delivery-outlives-expiry.md.
+// The kernel resends what was written until the client's link returns, and only a reset takes it back. So a write with a
+// delivery that expires is watched until the client's machine has it. See journal/bugs/decided-delivery-outlives-expiry.md.
 
 const (
-	// watchedBytes is the most that shares a write with such a delivery. A link takes about that much without waiting for an answer.
-	watchedBytes = 16 << 10
 	// The kernel tells nobody of an acknowledgement, so it is asked again after a quarter of the wait so far, within these bounds.
 	soonestAsk, latestAsk = 100 * time.Microsecond, 100 * time.Millisecond
 	// returnedBytes bounds the messages at QoS 0 that go back to the broker.
 	returnedBytes = 1 << 20
+	// unfinished is the end of a write until the kernel has all of it.
+	unfinished = math.MaxInt64
 )
 
-// recall watches the last write, if that has a delivery that expires.
+// watchedWrite has the deliveries of one write that expire, the first of them at due.
+type watchedWrite struct {
+	orders       []brokerlink.Order
+	due, wroteAt time.Duration
+	// end counts the connection's bytes up to its last.
+	end int64
+}
+
+// recall watches the writes that have a delivery that expires.
 type recall struct {
 	mu sync.Mutex
-	// watched has the orders of that write, until the client's machine is known to have it. writing is set until the kernel has.
-	watched []brokerlink.Order
-	writing bool
-	// timer ends the watch at due.
-	timer        *time.Timer
-	due, wroteAt time.Duration
+	// watched has each until the client's machine is known to have it.
+	watched []watchedWrite
+	// acknowledged counts the bytes that it is known to have.
+	acknowledged int64
+	// fleetingEnd is that of the last write with a delivery at QoS 0 that does not expire.
+	fleetingEnd int64
+	// timer reviews them at reviewAt, unless that is 0.
+	timer    *time.Timer
+	reviewAt time.Duration
 	// overdue is set once that has reset the connection, and ended once it is no longer read.
 	overdue, ended bool
 	// onAddress is set while the connection must not outlast the Body's address. resets says whether a close would now reset it.
@@ -47,44 +58,27 @@ func expires(o brokerlink.Order) bool { return o.Due != 0 }
 func (o *outlet) writable() int {
 	o.dropExpired()
 	first := slices.IndexFunc(o.orders, expires)
-	switch {
-	case o.parting.Load() && !o.isOverdue():
+	if o.parting.Load() && !o.isOverdue() {
 		if first >= 0 { // Nobody would watch it. The broker still has what is above QoS 0, and sends that in order.
 			rest := slices.DeleteFunc(o.orders[first:], func(order brokerlink.Order) bool { return expires(order) || order.QoS > 0 })
-			o.orders = o.orders[:first+len(rest)]
+			o.orders, o.life = o.orders[:first+len(rest)], signOfLife{}
 		}
 		return len(o.orders)
-	case !o.isClear(false):
+	}
+	if first < 0 && !o.isWatching() {
+		return len(o.orders)
+	}
+	if o.isOverdue() {
 		return 0
-	case first < 0:
-		return len(o.orders)
-	case !o.isClear(true):
-		return first
 	}
-	count := sharesAWrite(o.orders)
-	if count <= first || !o.watch(o.orders[:count]) {
-		return first
-	}
-	return count
-}
-
-// sharesAWrite counts the first orders that fit in a watched write. It leaves out the last deliveries if they do not expire, since a reset would put them in doubt.
-func sharesAWrite(orders []brokerlink.Order) (count int) {
-	bytes := 0
-	for i, order := range orders {
-		if bytes += brokerlink.Weight(len(order.Message)); i > 0 && bytes > watchedBytes {
-			break
-		}
-		if expires(order) || count == i && count > 0 && order.Kind != brokerlink.Deliver {
-			count = i + 1
-		}
-	}
-	return count
+	link := o.lookAtLink()
+	o.life.look(link.acknowledged, len(o.orders))
+	return link.takes(o.orders, o.life.proven, nonblock.Uptime())
 }
 
 // isHeld reports whether no order may be written yet, and has then seen to a later look.
 func (o *outlet) isHeld() bool {
-	if o.dropExpired(); len(o.orders) > 0 && (o.isClear(expires(o.orders[0])) || o.parting.Load() && !o.isOverdue()) {
+	if o.writable() > 0 {
 		return false
 	}
 	o.askAgain(false)
@@ -95,11 +89,14 @@ func (o *outlet) dropExpired() {
 	if !slices.ContainsFunc(o.orders, expires) {
 		return
 	}
-	now := nonblock.Uptime()
+	now, kept := nonblock.Uptime(), 0
 	o.orders = slices.DeleteFunc(o.orders, func(order brokerlink.Order) bool {
 		late := expires(order) && order.Due <= now
 		if late {
 			o.tell(order.Lapsed(brokerlink.Unwritten))
+			o.life.remove(kept, 1)
+		} else {
+			kept++
 		}
 		return late
 	})
@@ -119,15 +116,22 @@ func (o *outlet) askAgain(progress bool) {
 	o.job.WakeAfter(min(max((now-o.heldSince)/4, soonestAsk), latestAsk))
 }
 
-// isClear reports whether the client's machine has the watched write, if there is one. With all, it must have every other too.
-func (c *conn) isClear(all bool) bool {
-	r := &c.recall
+func (c *conn) isWatching() bool {
+	c.recall.mu.Lock()
+	defer c.recall.mu.Unlock()
+	return len(c.recall.watched) > 0
+}
+
+func (c *conn) lookAtLink() linkState {
+	r, cork := &c.recall, nonblock.CorkOf(c.socket)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.watched) == 0 && !all {
-		return true
+	c.forgetArrivedLocked()
+	link := linkState{acknowledged: r.acknowledged, idle: r.acknowledged == cork.Written(), watching: len(r.watched) > 0, ended: r.ended}
+	if !link.idle {
+		link.hasRoom, link.roundTrip = cork.HasSentAll(), cork.RoundTrip()
 	}
-	return c.hasArrivedLocked() && (!all || !r.ended)
+	return link
 }
 
 func (c *conn) isOverdue() bool {
@@ -136,74 +140,103 @@ func (c *conn) isOverdue() bool {
 	return c.recall.overdue
 }
 
-func (c *conn) hasArrivedLocked() bool {
-	r := &c.recall
-	if r.overdue || r.writing || nonblock.CorkOf(c.socket).Unacknowledged() > 0 {
-		return false
+func (c *conn) forgetArrivedLocked() {
+	if r := &c.recall; !r.overdue {
+		r.acknowledged = max(r.acknowledged, nonblock.CorkOf(c.socket).Acknowledged())
+		r.watched = slices.DeleteFunc(r.watched, func(w watchedWrite) bool { return w.end <= r.acknowledged })
 	}
-	r.watched = nil
-	return true
 }
 
-// watch comes just before a write.
+// watch comes just before any write.
 func (c *conn) watch(orders []brokerlink.Order) (may bool) {
-	r, now := &c.recall, nonblock.Uptime()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.ended {
-		return false
-	}
-	r.watched, r.writing, r.due = slices.Clone(orders), true, timing.Never
+	w, fleeting := watchedWrite{due: timing.Never, end: unfinished}, false
 	for _, o := range orders {
 		if expires(o) {
-			r.due = min(r.due, o.Due)
+			w.orders, w.due = append(w.orders, o), min(w.due, o.Due)
+		} else {
+			fleeting = fleeting || o.IsFleeting()
 		}
 	}
-	r.wroteAt = now
-	if c.lingerLocked(); r.timer == nil {
-		r.timer = time.AfterFunc(timing.Never, c.review)
+	r := &c.recall
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.overdue || r.ended && len(w.orders) > 0 {
+		return false
 	}
-	r.timer.Reset(min(r.due-now, brokerlink.LateAge))
+	if fleeting {
+		r.fleetingEnd = unfinished
+	}
+	if len(w.orders) > 0 {
+		w.wroteAt = nonblock.Uptime()
+		r.watched = append(r.watched, w)
+		c.lingerLocked()
+		c.reviewByLocked(w.due)
+	}
 	return true
 }
 
 // wrote follows any write, once the kernel has all of it.
-func (c *conn) wrote() {
-	c.recall.mu.Lock()
-	defer c.recall.mu.Unlock()
-	c.recall.writing = false
+func (c *conn) wrote(end int64) {
+	r := &c.recall
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.fleetingEnd == unfinished {
+		r.fleetingEnd = end
+	}
+	for i := len(r.watched) - 1; i >= 0 && r.watched[i].end == unfinished; i-- {
+		r.watched[i].end = end
+	}
 }
 
-// review resets the connection if the watched write is overdue. One that was made in time has until the kernel could
+func (c *conn) reviewByLocked(due time.Duration) {
+	r, now := &c.recall, nonblock.Uptime()
+	if r.timer == nil {
+		r.timer = time.AfterFunc(timing.Never, c.review)
+	}
+	if due = min(due, now+brokerlink.LateAge); r.reviewAt == 0 || due < r.reviewAt {
+		r.reviewAt = due
+		r.timer.Reset(due - now)
+	}
+}
+
+// review resets the connection if a watched write is overdue. One that was made in time has until the kernel could
 // resend it, since a working link takes a while to acknowledge.
 func (c *conn) review() {
 	r := &c.recall
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	resent := r.wroteAt + timing.ResendMargin + nonblock.CorkOf(c.socket).RoundTrip()
-	switch left := max(r.due, resent) - nonblock.Uptime(); {
+	now, due, resend := nonblock.Uptime(), timing.Never, timing.ResendMargin+nonblock.CorkOf(c.socket).RoundTrip()
+	c.forgetArrivedLocked()
+	for _, w := range r.watched {
+		due = min(due, max(w.due, w.wroteAt+resend))
+	}
+	switch r.reviewAt = 0; {
 	case r.overdue, r.ended:
-	case len(r.watched) == 0 || c.hasArrivedLocked():
+	case len(r.watched) == 0:
 		c.lingerLocked()
-	case left > 0:
-		r.timer.Reset(min(left, brokerlink.LateAge))
+	case due > now:
+		c.reviewByLocked(due)
 	default:
 		r.overdue = true
 		go c.socket.Close() // That may wait for the reader.
 	}
 }
 
-// endWatch follows the connection's last read. It returns the write that a close would discard, if any.
-func (c *conn) endWatch() (discarded []brokerlink.Order, overdue bool) {
+// endWatch follows the connection's last read. It returns the watched deliveries that a close would discard, and
+// whether a reset has discarded another at QoS 0.
+func (c *conn) endWatch() (discarded []brokerlink.Order, overdue, stalled bool) {
 	r := &c.recall
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.ended = true; r.timer != nil {
 		r.timer.Stop()
-		c.hasArrivedLocked()
+		c.forgetArrivedLocked()
 		c.lingerLocked()
 	}
-	return r.watched, r.overdue
+	for _, w := range r.watched {
+		discarded = append(discarded, w.orders...)
+	}
+	return discarded, r.overdue, r.overdue && r.fleetingEnd > r.acknowledged
 }
 
 func (c *conn) setOnAddress(on bool) {
@@ -227,13 +260,13 @@ func (c *conn) lingerLocked() {
 
 // withdraw tells the broker what the end of the connection takes back.
 func (o *outlet) withdraw(farewell *brokerlink.Farewell) {
-	discarded, overdue := o.endWatch()
+	discarded, overdue, stalled := o.endWatch()
 	if len(discarded) > 0 {
 		o.socket.Close()
 	}
-	stalled := !overdue && o.recall.holdsFleeting.Load()
+	stalled = stalled || !overdue && o.recall.holdsFleeting.Load()
 	for _, order := range discarded {
-		if expires(order) && order.Due <= nonblock.Uptime() {
+		if order.Due <= nonblock.Uptime() {
 			o.tell(order.Lapsed(brokerlink.Recalled))
 		} else {
 			stalled = stalled || order.IsFleeting()
@@ -264,6 +297,6 @@ func (o *outlet) returnUnwritten(farewell *brokerlink.Farewell) (all bool) {
 			farewell.Unwritten = order.Append(farewell.Unwritten)
 		}
 	}
-	o.orders, o.over = nil, true
+	o.orders, o.life, o.over = nil, signOfLife{}, true
 	return all
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -19,6 +20,7 @@ type Conn struct {
 	net.Conn
 	handle
 	in, out transfer
+	written atomic.Int64
 }
 
 // transfer is one direction of a Conn. Its argument and results live here, so that the callback
@@ -45,9 +47,11 @@ func Wrap(tcp *net.TCPConn) (*Conn, error) {
 	}
 	c.out.attempt = func(fd uintptr) bool {
 		for len(c.out.rest) > 0 && c.out.failure == nil {
+			before := c.out.moved
 			if !c.out.move(write, fd) {
 				return !c.out.patient
 			}
+			c.written.Add(int64(c.out.moved - before))
 		}
 		return true
 	}
@@ -97,6 +101,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) TryWrite(p []byte) (int, error) {
 	return c.out.run("write", Socket.Write, &c.socket, p, false)
 }
+
+// Written counts the bytes that the kernel has taken.
+func (c *Conn) Written() int64 { return c.written.Load() }
 
 // Control calls f with the descriptor, unless the connection is closed.
 func (c *Conn) Control(f func(fd int)) { c.control(func(fd uintptr) { f(int(fd)) }) }

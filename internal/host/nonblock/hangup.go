@@ -11,6 +11,22 @@ func (c *Cork) Unacknowledged() (bytes int) {
 	return bytes
 }
 
+// Acknowledged counts the written bytes that the other end has. It is too low during a write, and 0 once this end is closed.
+func (c *Cork) Acknowledged() (bytes int64) {
+	c.control(func(fd uintptr) {
+		written := c.Written()
+		owed, _ := sendQueue(int(fd))
+		bytes = written - int64(owed)
+	})
+	return bytes
+}
+
+// HasSentAll reports whether the link and the other end have had room for all that was written.
+func (c *Cork) HasSentAll() (all bool) {
+	c.control(func(fd uintptr) { all = hasSentAll(int(fd)) })
+	return all
+}
+
 // RoundTrip is the kernel's estimate for this connection, or 0.
 func (c *Cork) RoundTrip() (span time.Duration) {
 	c.control(func(fd uintptr) { span = roundTrip(int(fd)) })

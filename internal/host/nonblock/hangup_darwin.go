@@ -15,6 +15,11 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 
 func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) }
 
+func hasSentAll(fd int) bool {
+	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	return err == nil && info.Snd_sbbytes <= min(info.Snd_cwnd, info.Snd_wnd)
+}
+
 func receiveQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NREAD) }
 
 func sinceSent(_ int, unknown time.Duration) time.Duration { return unknown }

@@ -16,6 +16,11 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 
 func sendQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ) }
 
+func hasSentAll(fd int) bool {
+	unsent, err := unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)
+	return err == nil && unsent == 0
+}
+
 func receiveQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) }
 
 func sinceSent(fd int, unknown time.Duration) time.Duration {
