@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 )
@@ -26,26 +29,34 @@ func setLink(t *testing.T, c *WireClient, up bool) {
 	}))
 }
 
-// linkedDoor has a lock with a clean session, and a witness on a working link.
+// linkedDoor has a lock, and a witness on a working link.
 type linkedDoor struct {
 	*testing.T
 	host                 *BrokerHost
 	lock, witness, phone *WireClient
 	qos                  byte
+	lasting              bool
 }
 
-func newLinkedDoor(t *testing.T, qos byte) *linkedDoor {
+func newLinkedDoor(t *testing.T, qos byte, lasting bool, more string) *linkedDoor {
 	testkit.Long(t)
 	t.Parallel()
-	d := &linkedDoor{T: t, host: OpenBrokerHosts(t, 1)[0], qos: qos}
-	d.host.Deploy(expiringLock)
+	d := &linkedDoor{T: t, host: OpenBrokerHosts(t, 1)[0], qos: qos, lasting: lasting}
+	d.host.Deploy(more + expiringLock)
 	d.connectLock()
+	if lasting {
+		d.lock.Subscribe("lock/#", qos)
+	}
 	d.witness, d.phone = ConnectWire(t, d.host.Addr, Lasting("witness")), ConnectWire(t, d.host.Addr, &packets.Connect{})
 	d.witness.Subscribe("lock", 0)
 	return d
 }
 
 func (d *linkedDoor) connectLock() {
+	if d.lasting {
+		d.lock = ConnectWire(d.T, d.host.Addr, Lasting("lock"))
+		return
+	}
 	d.lock = ConnectWire(d.T, d.host.Addr, &packets.Connect{ClientID: "lock", CleanStart: true})
 	d.lock.Subscribe("lock/#", d.qos)
 }
@@ -62,9 +73,12 @@ func (d *linkedDoor) expectReport(cause string) {
 
 func TestACommandExpiresBehindItsSubscribersDeadLink(t *testing.T) {
 	t.Parallel()
-	for qos := range byte(2) {
-		t.Run(fmt.Sprint("QoS ", qos), func(t *testing.T) {
-			d := newLinkedDoor(t, qos)
+	for name, c := range map[string]struct {
+		qos     byte
+		lasting bool
+	}{"clean at QoS 0": {0, false}, "clean at QoS 1": {1, false}, "lasting at QoS 1": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			d := newLinkedDoor(t, c.qos, c.lasting, "")
 			time.Sleep(time.Second) // The lock's kernel acknowledges its SUBACK.
 			setLink(t, d.lock, false)
 			d.command("unlock")
@@ -94,7 +108,7 @@ func TestACommandThatExpiresBehindEarlierBytesCostsNoConnection(t *testing.T) {
 	t.Parallel()
 	for name, ahead := range map[string]string{"a dead link": "ring", "a subscriber that does not read": strings.Repeat("x", 1<<20)} {
 		t.Run(name, func(t *testing.T) {
-			d := newLinkedDoor(t, 1)
+			d := newLinkedDoor(t, 1, false, "")
 			setLink(t, d.lock, len(ahead) > 4)
 			d.phone.Publish("lock/bell", ahead, false)
 			time.Sleep(time.Second) // It gets a write of its own.
@@ -112,12 +126,54 @@ func TestACommandThatExpiresBehindEarlierBytesCostsNoConnection(t *testing.T) {
 }
 
 func TestFreshCommandsAmongOtherMessagesAllArriveInOrder(t *testing.T) {
-	d := newLinkedDoor(t, 0)
+	d := newLinkedDoor(t, 0, false, "")
 	for n := range 100 {
 		d.command(fmt.Sprint(n))
 		picture := fmt.Sprint(n, strings.Repeat("x", n*n*5))
 		d.phone.Publish("lock/picture", picture, false)
 		d.lock.Expect("lock", fmt.Sprint(n))
 		d.lock.Expect("lock/picture", picture)
+	}
+}
+
+// See journal/bugs/recall-harms-other-messages.md, for this test and the next.
+func TestAMessageThatComesWithACommandOutlastsADeadLink(t *testing.T) {
+	d := newLinkedDoor(t, 0, false, `mqtt_out "bell" {
+	  from  = phone
+	  topic = "lock/bell"
+	}
+	`)
+	time.Sleep(time.Second) // The lock's kernel acknowledges its SUBACK.
+	setLink(t, d.lock, false)
+	d.command("unlock")
+	time.Sleep(5500 * time.Millisecond)
+	setLink(t, d.lock, true)
+
+	d.lock.Send(&packets.Pingreq{})
+	Must(t, d.lock.Conn.SetReadDeadline(time.Now().Add(Patience)))
+	first, err := packets.ReadPacket(d.lock.Conn)
+	if err != nil { // The command went first.
+		d.connectLock()
+		d.lock.Expect("lock/bell", "unlock")
+	} else if p, ok := first.Content.(*packets.Publish); !ok || p.Topic != "lock/bell" {
+		t.Fatalf("the lock hears %v", first)
+	}
+}
+
+func TestALockThatMissedAResetLearnsOfItWhenItsLinkReturns(t *testing.T) {
+	const deaf = "the lock still waits on a connection that its host has reset"
+	if known.Bug(t, deaf) {
+		return
+	}
+	d := newLinkedDoor(t, 1, false, "")
+	time.Sleep(time.Second) // The lock's kernel acknowledges its SUBACK.
+	setLink(t, d.lock, false)
+	d.command("unlock")
+	d.expectReport("unconfirmed")
+	time.Sleep(time.Second) // The reset is lost meanwhile.
+	setLink(t, d.lock, true)
+	Must(t, d.lock.Conn.SetReadDeadline(time.Now().Add(3*time.Second)))
+	if _, err := packets.ReadPacket(d.lock.Conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error(deaf)
 	}
 }

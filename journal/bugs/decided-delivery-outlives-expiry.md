@@ -61,6 +61,8 @@ The host knows that it never wrote the later deliveries, and gives them back. Th
 On loopback, a flood of commands to one subscriber went from 129,000, 146,000 and 120,000 a second to 116,000, 141,000 and 103,000. A single command took 0.6 to 0.8 ms before, and 0.5 to 0.9 after.
 Messages without an expiry that shared the recalled write are in doubt, and are reported if the session is clean. A held message at QoS 0 that has an expiry is dropped, with a report.
 
+That design [harmed other messages](recall-harms-other-messages.md), so a command may now share a link that has been seen to work.
+
 **Limits.** A write that was made in time has a round trip and 200 ms for its acknowledgement, since only then does the kernel resend it. So a link that returns just then can deliver it that much late. A paused host resets nothing, and what the client's machine has taken cannot be recalled.
 
 **Tests.** `TestACommandExpiresBehindItsSubscribersDeadLink` and `TestACommandThatExpiresBehindEarlierBytesCostsNoConnection` failed before, and also have both faults of the fix that lost.

@@ -3,8 +3,10 @@ package broker
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -38,6 +40,11 @@ var lapseCauses = [...]string{
 	brokerlink.BehindRecalled: "they had an expiry, and its connection was reset for an earlier one that had passed its own",
 }
 
+// isCommandInDoubt reports whether a drop's cause quotes a value that may have arrived.
+func isCommandInDoubt(cause string) bool {
+	return strings.HasPrefix(cause, "for it, the last ") && strings.HasSuffix(cause, "it may have got them")
+}
+
 // dropQuoting is for a delivery whose value the owner must learn. A message without a topic is not known.
 func (b *Broker) dropQuoting(s *session, message brokerlink.Message, cause string) {
 	if message.Topic == "" {
@@ -62,7 +69,19 @@ func (b *Broker) takeLapse(s *session, e brokerlink.Event) bool {
 	return ok
 }
 
-// takeBack puts the deliveries that a connection was never written in front of its session's queue.
+// firstUnwritten is the position in flight of the first of these orders that has one, or else end.
+func firstUnwritten(s *session, unwritten []byte, end int) int {
+	for r := wire.NewReader(unwritten); r.More() && r.Err() == nil; {
+		if o := brokerlink.ReadOrder(&r); o.QoS > 0 {
+			if position, found := s.positionOf(o.Packet); found {
+				return position
+			}
+		}
+	}
+	return end
+}
+
+// takeBack puts the deliveries that a reset has kept from a client in front of its session's queue.
 func (b *Broker) takeBack(s *session, unwritten []byte) {
 	flight, later := s.flight.all(), s.waiting.count
 	fits := later <= maxSifted && !s.Overflowed // The whole queue must go round in this step.
@@ -78,6 +97,13 @@ func (b *Broker) takeBack(s *session, unwritten []byte) {
 		}
 	}
 	next := len(flight)
+	if s.Clean && s.Expiry == 0 { // Its client will not ask for repeats, but at QoS 1 it must allow for them.
+		for position, it := range flight[:firstUnwritten(s, unwritten, len(flight))] {
+			if it.qos == 1 && it.expires == (view.Noted{}) {
+				unsend(position)
+			}
+		}
+	}
 	for r := wire.NewReader(unwritten); r.More(); {
 		switch o := brokerlink.ReadOrder(&r); {
 		case r.Err() != nil:

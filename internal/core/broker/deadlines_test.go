@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/decided-delivery-outlives-expiry.md.
@@ -149,4 +150,99 @@ func TestASessionKeepsWhatWasNotWrittenBehindARecalledCommand(t *testing.T) {
 			})
 		}
 	}
+}
+
+// delivered takes the deliveries that a client's host has for it.
+func (c *conn) delivered() []brokerlink.Order {
+	c.host.rig.wait(time.Second)
+	return slices.DeleteFunc(slices.Clone(c.orders), func(o brokerlink.Order) bool { return o.Kind != brokerlink.Deliver })
+}
+
+func (c *conn) lapse(o brokerlink.Order, cause brokerlink.LapseCause) {
+	e := o.Lapsed(cause)
+	c.send(e.Kind, e.Packet, e.Body)
+}
+
+func (c *conn) reset() {
+	c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Recalled: true}))
+	c.closed = true
+}
+
+// See journal/bugs/recall-harms-other-messages.md, for this test and those below.
+func TestACleanSessionThatMissesAResetLastsUntilItsNextPing(t *testing.T) {
+	for qos := range byte(2) {
+		r, door := newRig(t), filter{Text: "door", QoS: qos}
+		h := hello{Client: "lock", Clean: true, Will: offline, Silence: 135 * time.Second}
+		lock, phone := r.client(h, door), r.client(hello{Client: "phone"}, filter{Text: "state"})
+		r.command(qos)
+		lock.lapse(lock.delivered()[0], brokerlink.Recalled)
+		lock.reset()
+		phone.send(brokerlink.Publish, 1, message{Topic: "door", QoS: qos, Payload: []byte("ring")}.Encode())
+		r.wait(45 * time.Second)
+		r.elect()
+		r.wait(45 * time.Second)
+		phone.expect()
+		r.client(h, door).expect(fmt.Sprint("door=ring q", qos))
+	}
+}
+
+func TestACleanSessionGetsAgainWhatSharedTheLinkWithARecalledCommand(t *testing.T) {
+	r, h, door := newRig(t), hello{Client: "lock", Clean: true}, filter{Text: "door", QoS: 1}
+	lock, phone := r.client(h, door), r.client(hello{Client: "phone"})
+	phone.publish(message{Topic: "door", QoS: 1}, "before")
+	r.settle()
+	r.command(1)
+	phone.publish(message{Topic: "door", QoS: 1}, "after")
+	lock.lapse(lock.delivered()[1], brokerlink.Recalled)
+	lock.reset()
+	r.wait(time.Second)
+	r.client(h, door).expect("door=before q1", "door=after q1")
+}
+
+// lapseThree has three commands lapse at once, of which the second is "open", and returns the reports.
+func lapseThree(t *testing.T, causes ...brokerlink.LapseCause) string {
+	r := newRig(t)
+	lock := r.client(lasting("lock"), filter{Text: "door"})
+	for range causes {
+		r.command(0)
+	}
+	sent := lock.delivered()
+	sent[1].Message = message{Topic: "door", Payload: []byte("open")}.Encode()
+	for i, cause := range causes {
+		lock.lapse(sent[i], cause)
+	}
+	r.wait(2 * reportGap)
+	return strings.Join(r.reports, "\n")
+}
+
+func TestACommandInDoubtIsReportedApartFromThoseThatWereDropped(t *testing.T) {
+	want := `dropped 1 message for it, the last "open" to "door", because ` + lapseCauses[brokerlink.Recalled]
+	if got := lapseThree(t, brokerlink.Unwritten, brokerlink.Recalled, brokerlink.BehindRecalled); !strings.Contains(got, want) {
+		t.Errorf("the reports are:\n%s", got)
+	}
+}
+
+func TestEachOfSeveralExpiredCommandsIsQuoted(t *testing.T) {
+	const unquoted = "no report quotes the second command"
+	if known.Bug(t, unquoted) {
+		return
+	}
+	if got := lapseThree(t, brokerlink.Unwritten, brokerlink.Unwritten, brokerlink.Unwritten); !strings.Contains(got, `"open"`) {
+		t.Errorf("%s:\n%s", unquoted, got)
+	}
+}
+
+func TestACleanSessionAtQoS2GetsWhatSharedTheLinkWithARecalledCommand(t *testing.T) {
+	if known.Bug(t, "door=ring q2") {
+		return
+	}
+	r, h, door := newRig(t), hello{Client: "lock", Clean: true}, filter{Text: "door", QoS: 2}
+	lock := r.client(h, door)
+	r.client(hello{Client: "phone"}).publish(message{Topic: "door", QoS: 2}, "ring")
+	r.settle()
+	r.command(2)
+	lock.lapse(lock.delivered()[1], brokerlink.Recalled)
+	lock.reset()
+	r.wait(time.Second)
+	r.client(h, door).expect("door=ring q2")
 }

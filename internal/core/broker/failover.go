@@ -69,9 +69,9 @@ func (b *Broker) lostTheAddress(s *session) bool {
 	return err == nil && dialled.Addr().Unmap() == b.facts.View.Settings.Address.Prefix().Addr()
 }
 
-// awaited reports whether a session's client is expected back from a failover.
+// awaited reports whether a session's client is expected back from a failover, or from a reset that it may miss until its next ping.
 func (b *Broker) awaited(s *session) bool {
-	return s.Stranded && !s.Outdated && !b.hasPassed(s, strandedSeconds)
+	return s.Stranded && !s.Outdated && !b.hasPassed(s, max(strandedSeconds, s.Grace))
 }
 
 // giveUp follows the end of the wait for a stranded session that lasts.
@@ -89,14 +89,21 @@ func (b *Broker) reportUnsure(s *session) {
 	}
 }
 
-const unconfirmedCause = "for it, because it had not confirmed them and came back with a clean session; it may have got them"
+const (
+	unconfirmed      = "it had not confirmed them and came back with a clean session; it may have got them"
+	unconfirmedCause = "for it, because " + unconfirmed
+)
 
 // renew makes a stranded session look like a clean one, but keeps the messages that it has not been sent.
 // Its client has forgotten the others, and could not tell a repeat.
 func (b *Broker) renew(s *session) renewal {
 	for i, it := range s.flight.all() {
 		if st := s.stages[i]; st&^owed == sent && (!mayPassOn(&it, st) || !b.bequeath(s, &it)) {
-			b.drop(s, unconfirmedCause)
+			if it.commanded {
+				b.dropQuoting(s, b.messageIn(&it), unconfirmed)
+			} else {
+				b.drop(s, unconfirmedCause)
+			}
 		}
 		s.setStage(i, done)
 	}

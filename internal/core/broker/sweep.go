@@ -120,11 +120,12 @@ func (b *Broker) isTooLate(s *session, it *item) bool {
 // tooOldFor is what TooOld would be if a session's client were back now. Stale would not do alone, since
 // the wait for a client starts only once the Body is up to notice its loss.
 func (b *Broker) tooOldFor(s *session) view.Noted {
-	if s.connected() || !b.mayBeOlder(s.HeardAt, staleAge) {
+	age := max(staleAge, time.Duration(s.Grace)*time.Second)
+	if s.connected() || !b.mayBeOlder(s.HeardAt, age) {
 		return s.TooOld
 	}
 	limit := b.now()
-	limit.At -= int64(staleAge)
+	limit.At -= int64(age)
 	return limit
 }
 

@@ -130,6 +130,9 @@ func (b *Broker) hasPassed(s *session, seconds uint32) bool {
 
 // drop counts a message that a session has lost or was refused. The cause goes on from "dropped 3 messages".
 func (b *Broker) drop(s *session, cause string) {
+	if isCommandInDoubt(cause) != isCommandInDoubt(s.cause) { // A report has only the last cause.
+		b.report(s)
+	}
 	if s.unreported == 0 {
 		b.wake(s)
 	}

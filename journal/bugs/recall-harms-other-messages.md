@@ -1,0 +1,60 @@
+# Recalling a command harms other messages
+
+**Found by** an independent tester (a model), with real Paho clients, within an hour of [the fix that recalls a late command](decided-delivery-outlives-expiry.md#behind-the-subscribers-link). `78350ae1` has none of the first three faults, but lets that command act, unreported.
+
+## Fresh commands expired on a healthy link
+
+**How it showed.** A picture of 20 KB and a command with an expiry of 5 s took turns on a lossless link.
+
+| Round trip | Pairs a second | Expired before | Expired now | Slowest now |
+|---|---|---|---|---|
+| 30 ms | 25 | 414 of 625 | 0 of 625 | 0.20 s |
+| 100 ms | 10 | 221 of 250 | 0 of 250 | 0.30 s |
+| 300 ms | 3 | 80 of 90 | 0 of 75 | 0.57 s |
+
+**Cause.** The host emptied the link before and after each command, so a pair took two round trips, however many were waiting.
+
+**Fix.** The host now knows at which byte each watched write ends, so several can be on the link. A command shares the link with other messages once the client's machine has acknowledged something since they all came, which one acknowledgement shows for all that wait.
+The kernel must also have sent all earlier bytes, and the command must have two round trips and 200 ms left. Otherwise it waits for an empty link, as before.
+That keeps out the fault of the first fix that lost. At 400 kbit/s, with two pictures of 300 KB among 60 commands that expire in 2 s, both builds delivered both pictures and 42 commands on one connection, with room for 0.2, 1.5 or 10 s of packets on the link.
+
+| Option | Why not, on paper |
+|---|---|
+| Write all that waits once the link is empty | A command behind a large message would reset a slow link again and again. |
+| Estimate the link's rate from its acknowledgements | One early burst makes a slow link look fast. |
+| Let commands pass other messages | One publisher's messages would change their order. |
+
+**Tests.** `TestCommandsAmongPicturesKeepUpOnAFarLink` fails if no order is ever proven. It runs the rule against a model of a link, and only the tester's script had a real one. `TestACommandSharesOnlyALinkThatWorksAndHasRoomAndTime` guards the other side.
+
+## A message without an expiry went with the recalled write
+
+One press fed two outputs, of which one had an expiry. Both values shared a write to a dead link, so a clean session lost the other too, with a report.
+
+**Fix.** By the rule above, they share nothing on a link that was dead when they came. If a link dies under both, a clean session now gets its unconfirmed messages at QoS 1 again, which that QoS allows.
+
+**Tests.** `TestAMessageThatComesWithACommandOutlastsADeadLink` and `TestACleanSessionGetsAgainWhatSharedTheLinkWithARecalledCommand`.
+
+## A clean session ended before its client knew of the reset
+
+The reset is sent once, so a dead link loses it, and the client learns of it only by its next ping. The session was kept for 60 s whatever the keep-alive. With one of 90 s, five later messages at QoS 1 were dropped with a report, and the will was published.
+
+**Fix.** The session and its messages are kept for as long as the keep-alive would have kept the connection, if that is longer. The script now gets all five, and no will. The test is `TestACleanSessionThatMissesAResetLastsUntilItsNextPing`.
+
+## A command in doubt was reported as dropped
+
+A lock got UNLOCK on a link that worked one way, and two commands waited behind it. The only report was `dropped 3 messages, the last "LOCK"`, since a session keeps only the cause of its last drop.
+
+**Fix.** Commands in doubt never share a report with other drops. The test is `TestACommandInDoubtIsReportedApartFromThoseThatWereDropped`.
+
+## Still open
+
+The recall stays, since an UNLOCK that acts late and unreported is worse than these. Each of them is reported.
+
+- **A client that missed the reset is deaf until it next sends,** at the latest its next ping, and commands can expire meanwhile. One without a keep-alive may stay deaf. The marked test is `TestALockThatMissedAResetLearnsOfItWhenItsLinkReturns`.
+  Dialling the client from the old port would make its kernel find out. That needs `SO_REUSEPORT` on the listening port, which may let another process of the same user listen there, so it was not built. A forged packet, as after a move of the Body's address, needs privileges.
+- **A message without an expiry is in doubt if the link dies, or its reader stops, while that shares it with a command.** At QoS 0, or at QoS 2 in a clean session, sending it again could double it. The marked test is `TestACleanSessionAtQoS2GetsWhatSharedTheLinkWithARecalledCommand`.
+- **A report counts a client's commands that expire within 5 s, but quotes only the last.** A report for each would let one flood push all else out of `errors`. The marked test is `TestEachOfSeveralExpiredCommandsIsQuoted`.
+
+## Tests that the first fix had weakened
+
+`TestACommandExpiresBehindItsSubscribersDeadLink` has its lasting session again. `TestACommandThatWasQueuedOnTheWrongDateExpiresOnceThatIsSet` has its outages of doubtful length again, which now expire the command at once, with a report.
