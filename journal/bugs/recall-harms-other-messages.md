@@ -18,6 +18,14 @@
 The kernel must also have sent all earlier bytes, and the command must have two round trips and 200 ms left. Otherwise it waits for an empty link, as before.
 That keeps out the fault of the first fix that lost. At 400 kbit/s, with two pictures of 300 KB among 60 commands that expire in 2 s, both builds delivered both pictures and 42 commands on one connection, with room for 0.2, 1.5 or 10 s of packets on the link.
 
+**Speed.** These are thousands of deliveries a second to one subscriber on loopback, in three alternate runs on a busy machine.
+
+| Flood | Before | Now |
+|---|---|---|
+| Commands | 89, 86, 85 | 94, 91, 89 |
+| Commands and other messages | 29, 29, 31 | 140, 156, 175 |
+| Other messages | 154, 180, 184 | 160, 155, 194 |
+
 | Option | Why not, on paper |
 |---|---|
 | Write all that waits once the link is empty | A command behind a large message would reset a slow link again and again. |
