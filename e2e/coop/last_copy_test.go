@@ -1,7 +1,9 @@
 package coop
 
 import (
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -144,4 +146,56 @@ func TestTheHouseholdsKeyOutlastsTheHostThatAddedIt(t *testing.T) {
 	Expect(t, 0, "These backup keys stay", "", "remove", "pi", "--shrink", "--keep", "coop", "--dir", server.Dir)
 	SendNumbers(t, server.Dir, 4, 4)
 	o.awaitCopy(key, 4)
+}
+
+// See journal/bugs/standby-copy-stops-the-home.md.
+func TestACopyWithoutASeatFallsBehindWhileItHasNoRoom(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server := Mains(t, "server").Found(everything)
+	sums, err := os.ReadFile(Sums)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Do("deploy", Write(t, "bulky.hcl", string(sums)+"input \"bulk\" { type = string }\noutput \"pile\" { from = bulk }\n"))
+	key := o.enrol("maple", server)
+	o.Do("allow", "disk", "8MiB", "--body", server.Await("a plan", Settled).Body)
+	SendNumbers(t, server.Dir, 1, 1)
+	server.Await("a copy", hasCopy(api.CopyCurrent))
+
+	const values = 400
+	Expect(t, 0, "", strings.Repeat(`"`+strings.Repeat("x", 20_000)+"\"\n", values), "send", "bulk", "--timeout", "10s", "--dir", server.Dir)
+	server.Await("a copy without room", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return m.Remote && m.Disk == "too small" })
+	})
+	SendNumbers(t, server.Dir, 2, 2)
+	server.Await("a copy that is behind", hasCopy(api.CopyBehind))
+	o.awaitCopy(key, 1)
+
+	server.Do("recv", "pile", "--count", strconv.Itoa(values))
+	o.awaitCopy(key, 2)
+}
+
+// See journal/bugs/change-deletes-the-sealed-copy.md.
+func TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server := Mains(t, "server").Found(everything)
+	server.Do("deploy", Sums)
+	key := o.enrol("maple", server)
+	SendNumbers(t, server.Dir, 1, 1)
+	o.awaitCopy(key, 1)
+	next := Mains(t, "next").Join(server, everything)
+	next.Do("remove", "server", "--shrink")
+	SendNumbers(t, next.Dir, 2, 2)
+	next.Await("a copy that is behind", hasCopy(api.CopyBehind))
+
+	heir := Mains(t, "heir")
+	Succeed(t, recovering(heir, o.awaitCopy(key, 1), "--identity", key)...)
+	heir.Run().Await("a plan", Settled)
+	if sent := Fetch[bodyline.Traffic](t, "traffic", "--dir", heir.Dir).Components["numbers"].Out; sent != 1 {
+		t.Errorf("the copy has %d values, of which 1 was saved before the removal", sent)
+	}
+	next.Do("keep", "coop")
+	o.awaitCopy(key, 2)
 }

@@ -15,8 +15,12 @@
 **Fix.** `View.KeepsRemoteCopy` says that a blind holder keeps a replica, whether it is in reach or not, until it is removed or declines. The steward keeps that apart from who may be seated, so seats are chosen as before. A holder that can read the Body gets no further copies.
 A lone holder never waits for a remote standby after a reboot, or the house would have come to depend on its uplink. That loses no safety, since such a home had no standby before. `status` has a line for the copy, its state and its keys, and `remove` says when it deletes one.
 
-**Cost.** A home of one host, or with three that stay on, now sends its log over the uplink and takes room at the co-op, and the co-op's `allow disk` bounds it. Neither was measured. Such a home does not wait for the co-op.
+**Cost.** A home of one host, or with three that stay on, now sends its log over the uplink and takes room at the co-op. Neither was measured. At first the co-op's room also [bounded such a home](standby-copy-stops-the-home.md). Such a home does not wait for the co-op.
 
-**Tests.** `TestNoChangeAtHomeDeletesTheSealedCopy` and `TestALoneHostRebootsWithoutItsRemoteStandby`. The simulator's check of roles now requires the replica that it used to forbid.
+**A fourth way.** A second tester removed the host on which `enrol` had run. The co-op had joined by that host's invite, so it became unconfirmed, and our first rule dropped the replica of such a member, since a thief may have enrolled it. To go on feeding it would give a thief's key all that is saved later. It now keeps what it has, and is paused until `keep` or `remove`.
+
+**A fourth way.** A second tester removed the host on which `enrol` had run. The co-op had joined by that host's invite, so it became unconfirmed, and our first rule dropped the replica of such a member, since a thief may have enrolled it. To go on feeding it would give a thief's key all that is saved later. It now keeps what it has, and is paused until `keep` or `remove`.
+
+**Tests.** `TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew`, `TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew`, `TestNoChangeAtHomeDeletesTheSealedCopy` and `TestALoneHostRebootsWithoutItsRemoteStandby`. The simulator's check of roles now requires the replica that it used to forbid.
 
 **Not done.** `status` says whether the copy is current, behind or out of reach, but not how old one is that is out of reach.

@@ -13,10 +13,14 @@ import (
 func (m *Member) blind() bool { return m.View().Outlined }
 
 func (m *Member) seals() replica.Seals {
-	return replica.Seals{Opener: m.local.Opener, Random: m.local.Env.Random, IsBlind: func(replicaID uint64) bool {
+	return replica.Seals{Opener: m.local.Opener, Random: m.local.Env.Random, Pauses: m.pausesCopy, IsBlind: func(replicaID uint64) bool {
 		p := m.peers.WithReplica(replicaID)
 		return p != nil && p.Blind
 	}}
+}
+
+func (m *Member) pausesCopy(replicaID uint64) bool {
+	return m.leader != nil && m.leader.Pauses(replicaID)
 }
 
 // legible returns a view in the form that this member keeps: an outline if it is blind, and otherwise the whole. That may be nil.
@@ -42,7 +46,7 @@ func sealsOutline(v, known *view.View) bool {
 
 // missesView reports whether a peer is blind, and would hear of a view neither on its stream nor with the entries.
 func (m *Member) missesView(p *peers.Peer, v *view.View) bool {
-	return p.Blind && m.leader != nil && (!p.Greeting.Blind || !p.Greeting.Started || !v.Holders.Has(p.ReplicaID))
+	return p.Blind && m.leader != nil && (!p.Greeting.Blind || !p.Greeting.Started || !v.Holders.Has(p.ReplicaID) || m.pausesCopy(p.ReplicaID))
 }
 
 // retireReadable gives up a replica that could read, once its member is blind. It is refilled as any stale disk is.

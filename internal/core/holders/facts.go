@@ -94,3 +94,9 @@ func (host *Host) allows(bytes int64) bool {
 	c := &host.Hello.Condition
 	return (c.DiskShare == 0 || view.LimitWithin(c.DiskShare) >= bytes) && (c.DiskRoom == 0 || c.DiskRoom >= bytes)
 }
+
+// allowsSealed reports whether a blind member's host has room for a copy of a Body that stores so much.
+func (host *Host) allowsSealed(bytes int64) bool {
+	c := &host.Hello.Condition
+	return host.allows(bytes) && (c.DiskShare == 0 || view.SealedLimitWithin(c.DiskShare) >= bytes)
+}

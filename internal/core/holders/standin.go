@@ -14,7 +14,13 @@ const ampleBytes = 256 << 20
 
 // Wants reports whether a member, which may be nil, should have a replica.
 func (s *Steward) Wants(member *view.Member) bool {
-	return s.maySeat(member) || member != nil && member.ID == s.remote && !s.tooSmall.Has(uint64(member.ID))
+	return s.maySeat(member) || member != nil && member.ID == s.remote && (member.ReplicaID != 0 || !s.tooSmall.Has(uint64(member.ID)))
+}
+
+// Pauses reports whether a member, which may be nil, keeps a sealed copy that is to get nothing new. That is so while
+// its host has no room, or it may be a thief's, unless the Body needs it as a holder.
+func (s *Steward) Pauses(v *view.View, member *view.Member) bool {
+	return member != nil && member.Blind && !v.Needed().Votes(member.ReplicaID) && !s.maySeat(member) && (v.Barred(member) || member.ID == s.outgrown)
 }
 
 // maySeat reports whether a member, which may be nil, should have a replica with which it could hold.
@@ -34,7 +40,7 @@ func (r review) chooseStandIns() {
 	holders := v.Roster().Holders
 	sleepersHold := len(v.Holders.Voters) > 1 && v.Holders.Majority(func(id uint64) bool { return v.Sleeps(v.MemberByReplica(id)) })
 	needsHeir := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && v.Holders.Votes(m.ReplicaID) })
-	r.barred, r.remote = r.barred[:0], 0
+	r.barred, r.remote, r.outgrown = r.barred[:0], 0, 0
 	var able []Member
 	var small []*view.Member
 	for i := range v.Members {
@@ -55,11 +61,14 @@ func (r review) chooseStandIns() {
 		if v.KeepsRemoteCopy(member) && (member.ReplicaID != 0 || here && !r.full(member)) {
 			r.remote = member.ID
 		}
+		if !votes && host != nil && v.DoesWithout(member) && (r.full(member) || !host.allowsSealed(r.Stored)) {
+			r.outgrown = member.ID
+		}
 		if !member.MayHold() || r.full(member) || !kept && !here || barred && !votes && !needsHeir {
 			continue
 		}
-		// With a replica it would get no copy, and yet hold the Body to its bound.
-		if member.ReplicaID == 0 && !votes && !host.allows(r.Stored) {
+		// With a replica or a seat it would get no copy, and yet hold the Body to its bound.
+		if member.ID == r.outgrown || member.ReplicaID == 0 && !votes && !host.allows(r.Stored) {
 			small = append(small, member)
 			continue
 		}

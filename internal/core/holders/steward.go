@@ -37,6 +37,8 @@ type Steward struct {
 	// standIns are the members that should have replicas, though they offer no storage or are barred.
 	standIns, barred []view.MemberID
 	tooSmall         msg.IDSet
+	// outgrown is the member whose sealed copy has no room for the Body.
+	outgrown view.MemberID
 	// remote is the remote holder, if it keeps a replica whether or not it has a seat.
 	remote view.MemberID
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.

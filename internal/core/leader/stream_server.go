@@ -60,6 +60,8 @@ type streamServer struct {
 	pending  []pending
 	holdings msg.Holdings
 	shelved  []shelfItem
+	// unsupplied is set once some of those have been dropped, while its copy was paused.
+	unsupplied bool
 }
 
 func (l *Leader) streamServer(p *peers.Peer) *streamServer {

@@ -30,10 +30,15 @@ func (l *Leader) Supply(home *depot.Home, ownMissing msg.Missing) {
 		return
 	}
 	link := l.servers[i]
+	if l.Pauses(link.Peer.ReplicaID) {
+		link.shelved, link.unsupplied = nil, true
+		home.EndSupply()
+		return
+	}
 	supply, items := home.Supply(link.Stream), link.shelved
 	link.shelved = nil
 	// A new stream brings a new listing.
-	if slices.ContainsFunc(items, func(item shelfItem) bool { return !supply.Take(item.listing, item.payload) }) || supply.Outdated(l.saved) {
+	if link.unsupplied || slices.ContainsFunc(items, func(item shelfItem) bool { return !supply.Take(item.listing, item.payload) }) || supply.Outdated(l.saved) {
 		link.hangUp()
 		home.EndSupply()
 		return

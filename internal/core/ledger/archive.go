@@ -57,7 +57,7 @@ func (l *Ledger) archive(k *judge.Carry) {
 	versions[0].Replaced = l.Time
 	l.put(archived, versions[0].Hash[:], l.Source())
 	count, bytes, most := 0, 0, int64(keptProgramBytes)
-	if member := l.View.LeastShare(); member != nil {
+	if member := l.View.LeastShareOfAll(); member != nil {
 		most = min(most, member.DiskShare/ProgramShare)
 	}
 	versions = slices.DeleteFunc(versions, func(v Version) bool {

@@ -87,7 +87,7 @@ func (s *Storage) leastBound(v *view.View) limit {
 		least = limit{bytes: s.limitWithin(member.DiskShare), share: member.DiskShare, by: member.Name}
 	}
 	for i := range v.Members {
-		if m := &v.Members[i]; m.Blind && m.ReplicaID != 0 && m.DiskShare > 0 {
+		if m := &v.Members[i]; m.Blind && m.ReplicaID != 0 && m.DiskShare > 0 && !v.DoesWithout(m) {
 			if bytes := view.SealedLimitWithin(s.besidePrograms(m.DiskShare)); bytes < least.bytes {
 				least = limit{bytes: bytes, share: m.DiskShare, by: m.Name}
 			}
@@ -95,7 +95,7 @@ func (s *Storage) leastBound(v *view.View) limit {
 	}
 	for _, d := range s.Disks {
 		member := v.Member(d.Host.Member)
-		if member == nil || member.ReplicaID == 0 {
+		if member == nil || member.ReplicaID == 0 || v.DoesWithout(member) {
 			continue
 		}
 		room, exempt := d.Room, int64(0)

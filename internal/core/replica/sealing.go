@@ -18,12 +18,16 @@ import (
 type Seals struct {
 	// IsBlind reports whether the peer with a replica must be sent only what is sealed.
 	IsBlind func(replicaID uint64) bool
-	Opener  seal.Opener
+	// Pauses reports whether a blind replica is to get neither entries nor a base for now.
+	Pauses func(replicaID uint64) bool
+	Opener seal.Opener
 	// Random cannot be foreseen.
 	Random func() uint64
 }
 
 func (s *Seals) blinded(replicaID uint64) bool { return s.IsBlind != nil && s.IsBlind(replicaID) }
+
+func (s *Seals) paused(replicaID uint64) bool { return s.Pauses != nil && s.Pauses(replicaID) }
 
 // sealing is a leader's side of a blind replica. Entries are sealed only as they are sent, so the disks at home know nothing of it.
 type sealing struct {
@@ -107,7 +111,7 @@ func (r *Replica) cover(to uint64) {
 
 // transmitSealed sends an append to a blind replica. Each entry shows only whether it may change the voters, which a keeper of farewells must know.
 func (r *Replica) transmitSealed(m *pb.Message, size int) {
-	if r.leading != m.GetTerm() {
+	if r.leading != m.GetTerm() || r.paused(m.GetTo()) {
 		return
 	}
 	r.cover(m.GetTo())

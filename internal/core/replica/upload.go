@@ -116,7 +116,7 @@ func (r *Replica) needBase(to uint64) {
 	}
 	switch {
 	case r.sealing.upload != nil:
-	case !r.Owner.Reaches(to) || r.postpones(to) || !r.mayCopy():
+	case !r.Owner.Reaches(to) || r.paused(to) || r.postpones(to) || !r.mayCopy():
 		r.node.ReportSnapshot(to, raft.SnapshotFailure)
 	default:
 		r.beginUpload(to)
@@ -163,7 +163,7 @@ func (r *Replica) endUpload(installed bool) {
 // baseIsDue reports whether the blind replica should have another base, though the log reaches it.
 func (r *Replica) baseIsDue() bool {
 	s := &r.sealing
-	if s.stock.base == 0 || r.ledger.Index < s.floor || r.ledger.Term != r.leading || !r.Owner.Reaches(s.to) {
+	if s.stock.base == 0 || r.ledger.Index < s.floor || r.ledger.Term != r.leading || !r.Owner.Reaches(s.to) || r.paused(s.to) {
 		return false
 	}
 	return s.stock.logBytes > uint64(max(int64(r.CheckpointBytes), mostSealedLog(r.ledger.StoredBytes(), s.room))) || s.stock.audience != s.audience

@@ -87,10 +87,15 @@ func (v *View) Eligible() (count int) {
 	return count
 }
 
-// LeastShare returns the member with a replica whose host allows the Body the least of its disk, or nil if none has a bound.
-func (v *View) LeastShare() (least *Member) {
+// LeastShare returns the member whose host allows the Body the least of its disk, of those whose replicas it needs. It is nil if none has a bound.
+func (v *View) LeastShare() *Member { return v.leastShare(v.DoesWithout) }
+
+// LeastShareOfAll is that among all members with a replica.
+func (v *View) LeastShareOfAll() *Member { return v.leastShare(func(*Member) bool { return false }) }
+
+func (v *View) leastShare(aside func(*Member) bool) (least *Member) {
 	for i := range v.Members {
-		if m := &v.Members[i]; m.ReplicaID != 0 && m.DiskShare > 0 && (least == nil || m.DiskShare < least.DiskShare) {
+		if m := &v.Members[i]; m.ReplicaID != 0 && m.DiskShare > 0 && !aside(m) && (least == nil || m.DiskShare < least.DiskShare) {
 			least = m
 		}
 	}

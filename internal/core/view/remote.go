@@ -13,7 +13,13 @@ func (v *View) Owner(key ident.Key) *Member {
 // KeepsRemoteCopy reports whether a remote holder has a replica even without a seat. That is the home's last copy, so no
 // change at home ends it. One that can read gets a copy only where it is the only other one while the home sleeps.
 func (v *View) KeepsRemoteCopy(m *Member) bool {
-	return m.Remote && m.MayHold() && !v.Barred(m) && (m.Blind || v.KeepsOneSeat())
+	return m.Remote && m.MayHold() && (m.Blind && m.ReplicaID != 0 || !v.Barred(m) && (m.Blind || v.KeepsOneSeat()))
+}
+
+// DoesWithout reports whether a member's replica is only a sealed copy, on which no promise of the Body rests.
+// Such a copy falls behind where it has no room, and sets the Body no bound.
+func (v *View) DoesWithout(m *Member) bool {
+	return m.Blind && !v.Needed().Votes(m.ReplicaID) && !v.KeepsOneSeat()
 }
 
 // Works reports whether a member may be given components.

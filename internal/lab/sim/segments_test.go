@@ -185,6 +185,7 @@ func TestAFetchThatCannotEndLeavesTheHeadroomAndWaitsForRoom(t *testing.T) {
 
 // journal/bugs/fetches-fill-disk.md
 func TestAHolderWithNoRoomForItsBacklogLetsAnotherLead(t *testing.T) {
+	unlessShort(t)
 	if known.Bug(t, "no leader") {
 		return
 	}
