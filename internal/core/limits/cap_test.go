@@ -43,8 +43,16 @@ func TestHistoriesOutgrowOnlyADiskThatAMajorityCanDoWithout(t *testing.T) {
 func TestABlindHoldersAllowanceLeavesRoomForTwoBases(t *testing.T) {
 	v := &view.View{Members: []view.Member{
 		{ID: 1, Name: "a", ReplicaID: 1, DiskShare: 100 << 20}, {ID: 2, Name: "coop", ReplicaID: 2, DiskShare: 160 << 20, Blind: true},
-	}}
+	}, Holders: view.Holders{Voters: []uint64{1, 2}}}
 	if least := new(Storage).leastLimit(v); least.bytes != 50<<20 || least.by != "coop" {
 		t.Errorf("the limit is %+v", least)
+	}
+	v.Holders = view.Holders{Voters: []uint64{1}, Learners: []uint64{2}}
+	if least := new(Storage).leastLimit(v); least.by != "a" {
+		t.Errorf("without a seat, the limit is %+v", least)
+	}
+	v.Settings.Holders = view.OneSeat
+	if least := new(Storage).leastLimit(v); least.bytes != 50<<20 {
+		t.Errorf("as the standby of one holder, the limit is %+v", least)
 	}
 }
