@@ -1,6 +1,6 @@
 # Sealed positions
 
-**The decision.** A blind holder always has the program and state of one position of the log, and keeps them until it has those of a later one. A restore applies the whole log, and gives each large key its last form that has arrived.
+**The decision.** A blind holder always has the program and state of one position of the log, and keeps them until it has those of a later one. A restore ends at the last such position, and lists what it leaves out.
 
 ## The problem
 
@@ -23,23 +23,27 @@ A goal leaves out waiting values. Each stands alone, and is kept from when it ar
 
 ## The restore
 
-All three options were argued, and only the last was built.
+The second option was only argued. The third was built first (`f3da4e88`), and lost.
 
 | Option | Verdict |
 |---|---|
-| End at the last whole position | It is one true moment, but loses small values that the former restore kept, for as long as the blobs trail. |
+| **End at the last whole position** | Chosen. It is one true moment. It leaves out small values that the former restore kept, for as long as the blobs trail, and `errors` counts them. |
 | Skip the steps that name missing blobs, and let the new Body compute them again | It would lose nothing. But an entry leaves out the values that its own steps [have consumed](spent-values.md), so those are not in the log. |
-| **Apply all, and take each large key back to its last form that is there** | Chosen. It never gives less than before, and `errors` says from when each such key may lack changes. |
+| Apply all, and take each large key back to its last form that is there | We chose it since it never gives less than before. That was a wrong guess: an older state beside later outputs [emits values again](bugs/restored-state-emits-twice.md), which is a wrong answer and not just a loss. |
 
-So a large key can be older than the rest of the Body. What its component took meanwhile is lost to it, even a value that had waited for long. The same holds for a waiting value that a component turned into a large one which has not arrived.
-A missing program cannot be treated so, since later records are numbered by it. The restore then makes a second pass that ends before the deploy, and counts what it leaves out.
+A first pass applies the whole log, and counts the keys of state whose blobs are missing. If the end is not whole, a second pass stops at the last position that is. `errors` gives the time that is left out, whether a deploy was in it, and the count of values for each input and source.
+
+A copy may have no whole position, if its first base is still being filled, a file has rotted, or `78350ae1` supplied it. The restore then ends at the last position with the program and the fewest missing keys, and drops those with a report, as that release did. So one rotten key does not cost a table that is changing beside it.
+
+**Cost.** A large value that waited at the position may be missing, also because the holder dropped it once its log had consumed it. It is reported as lost.
+A copy that `78350ae1` supplied keeps no earlier forms, so its last whole position can be as old as its base. A copy that is not whole at its end is read once more.
 
 The copy's format is unchanged. `recover` reads the file once more, to learn its blobs' names before it applies the entries. It also says the time of the last record, for any backup.
 
 ## Evidence
 
 `bodylab sim --story sealed-copy-restores` rewrites 160 KiB of state a second behind an uplink of 80, among large deploys, bases and killed hosts. About once a second it restores the holder's disk.
-Each restore must have the program, and pages that were really written, none older than in an earlier restore. At the end the copy must advance. It found three faults in our first design, in 17 of 300 seeds:
+Each restore must have the program, and the pages of one and the same beat, none older than in an earlier restore. At the end the copy must advance. It found three faults in our first design, in 17 of 300 seeds:
 
 - We kept only the goals' blobs. A form that had arrived between two goals was dropped, so the copy went back in time. The simpler rule above replaced those sets.
 - The leader's order to give up a blob could cross that blob's last piece. From version 7, such an order spares a file that is whole.

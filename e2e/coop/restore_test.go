@@ -120,3 +120,47 @@ func TestRecoverNamesTheSealedCopyThatHasMore(t *testing.T) {
 	Succeed(t, append(recovery, "--without", "coop")...)
 	ReceiveSums(t, pi.Run().Dir, 1, 3)
 }
+
+// holding sends the first three letters of each text once the next has come.
+const holding = `
+input "texts" { type = string }
+script "hold" {
+  from  = texts
+  start = ""
+  next  = value
+  send  = previous == "" ? [] : [substr(previous, 0, 3)]
+}
+output "kept" { from = hold }
+`
+
+// See journal/bugs/restored-state-emits-twice.md.
+func TestACopyThatLacksALargeStateRestoresAnEarlierPositionAndListsTheRest(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server, pi := pair(t)
+	server.Deploy(Read(t, Sums) + holding)
+	key, body := o.enrol("maple", server), bodyOf(server)
+	server.Await("a margin", Whole)
+	pi.Kill() // so that nothing is saved without the co-op
+	server.AwaitAway("pi")
+	sendText(server, Quote("one")+"\n"+Quote("two")+"\n")
+	sendText(server, Quote("big"+strings.Repeat("g", 400_000))+"\n")
+	receiveText(server, Quote("one")+"\n"+Quote("two")+"\n") // The large state is saved with the second.
+	SendNumbers(t, server.Dir, 4, 5)
+	server.Kill()
+	o.Host.Stop()
+	for _, path := range BlobFiles(o.Dir) {
+		Must(t, os.Remove(path))
+	}
+	o.Run()
+
+	file, heir := filepath.Join(t.TempDir(), "sealed"), Mains(t, "heir")
+	Succeed(t, "backup", file, "--body", body, "--dir", o.Dir)
+	Succeed(t, recovering(heir, file, "--identity", key)...)
+	heir.Run()
+	sendText(heir, Quote("six")+"\n"+Quote("end")+"\n")
+	receiveText(heir, Quote("one")+"\n"+Quote("two")+"\n"+Quote("six")+"\n")
+	if reports := heir.Do("recv", "errors", "--count", "2"); !strings.Contains(reports, "is left out") || !strings.Contains(reports, "lacks 2 values") {
+		t.Errorf("the reports are %s", reports)
+	}
+}

@@ -31,8 +31,8 @@ type blobUses struct {
 	// checkpoints counts those that have begun.
 	checkpoints uint64
 	sharing     sharing
-	// stopgaps is nil except in a restore.
-	stopgaps *stopgaps
+	// gaps is nil except in a restore.
+	gaps *stateGaps
 }
 
 type usedBlob struct {
@@ -84,9 +84,6 @@ func (l *Ledger) put(f folder, key, value []byte) {
 	case doubtKeys:
 		ref, names = blob.First(value)
 	}
-	if l.stopgaps != nil && f.kind == stateKeys {
-		l.noteStopgap(f, key, ref.ID)
-	}
 	l.keys.put(f, key, value)
 	if len(l.uses) > 0 {
 		l.endUse(f, wire.View(key), ref.ID)
@@ -99,6 +96,7 @@ func (l *Ledger) put(f folder, key, value []byte) {
 func (l *Ledger) beginUse(f folder, key string, id blob.ID, bytes int) {
 	if _, begun := l.uses[f][key]; id.Size > 0 && !begun {
 		l.keys.put(usesFolder, useKey(f, key), wire.AppendUints(id.Append(nil), uint64(bytes)))
+		l.gaps.begin(f, key, id)
 		if l.countUse(f, key, id, l.Index) {
 			l.gained = append(l.gained, Use{id, l.Index, f.kind == stateKeys || f.kind == programKeys})
 		}
@@ -128,6 +126,7 @@ func (l *Ledger) endUse(f folder, key string, stays blob.ID) {
 		return
 	}
 	l.keys.put(usesFolder, useKey(f, key), nil)
+	l.gaps.end(f, key)
 	if delete(l.uses[f], key); len(l.uses[f]) == 0 {
 		delete(l.uses, f)
 	}

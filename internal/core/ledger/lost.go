@@ -18,7 +18,7 @@ import (
 // One holder's disk may lack blobs that were saved on the others. A Body that is made from it alone
 // goes on without them, and says so in its error stream.
 
-// LoseBlobs gives up every value whose blob is missing. A key of state goes back to its stopgap, if it has one.
+// LoseBlobs gives up every value whose blob is missing.
 func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 	l.file()
 	if ref, ok := blob.Read(l.Source()); ok && missing(ref.ID) {
@@ -38,10 +38,15 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 		for _, key := range keys {
 			drop(key)
 		}
-		l.reportLost(c, len(keys), what, "")
+		l.reportLost(c, len(keys), what)
 	}
 	for c := range l.Accounts {
-		l.loseState(c, missing)
+		f := l.stateFolder(c, false)
+		lose(c, f, "keys of its state", func(key []byte) {
+			ref, _ := blob.Read(l.get(f, key))
+			l.Accounts[c].Bytes -= int64(len(key) + ref.Bytes())
+			l.put(f, key, nil)
+		})
 	}
 	for stream, flow := range l.Flows {
 		owner, values, doubts := l.Graph.Streams[stream].Owner, folder{chunkKeys, flow.ID}, folder{doubtKeys, flow.ID}
@@ -63,34 +68,9 @@ func (l *Ledger) keysMissing(f folder, missing func(blob.ID) bool) (keys [][]byt
 	return keys
 }
 
-func (l *Ledger) loseState(c int, missing func(blob.ID) bool) {
-	f := l.stateFolder(c, false)
-	lost, older, since := 0, 0, l.Time
-	for _, key := range l.keysMissing(f, missing) {
-		earlier := l.stopgaps.of(f, key)
-		l.Accounts[c].Bytes += stateBytes(key, earlier.value) - stateBytes(key, l.get(f, key))
-		if l.put(f, key, earlier.value); len(earlier.value) == 0 {
-			lost++
-		} else {
-			older, since = older+1, min(since, earlier.until)
-		}
-	}
-	l.reportLost(c, lost, "keys of its state", "")
-	l.reportLost(c, older, "keys of its state", " in their last form, so they are older, and may lack changes from "+Moment(since)+" on")
-}
-
-func stateBytes(key, value []byte) int64 {
-	if ref, large := blob.Read(value); large {
-		return int64(len(key) + ref.Bytes())
-	} else if len(value) > 0 {
-		return int64(len(key) + len(value))
-	}
-	return 0
-}
-
-func (l *Ledger) reportLost(c, count int, what, outcome string) {
+func (l *Ledger) reportLost(c, count int, what string) {
 	if count > 0 && c != graph.None {
-		l.ReportLoss(l.Graph.Components[c].Name, fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from%s", count, what, outcome))
+		l.ReportLoss(l.Graph.Components[c].Name, fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from", count, what))
 	}
 }
 

@@ -68,7 +68,7 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 	}
 	tail := newSealedTail(state, files)
 	err := restore(ancestor, tail)
-	if again := tail.beforeMissingProgram(); err == nil && again != nil {
+	if again := tail.secondAttempt(); err == nil && again != nil {
 		if tail, err = again, state.Write([]disk.Change{clearArea(0)}); err == nil {
 			err = restore(ancestor, tail)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
@@ -20,8 +22,8 @@ import (
 )
 
 // sealedTail restores what follows the base in an unsealed copy: the names of its blobs, entries to apply, and then the blobs,
-// which open only with the hashes that those give. Entries may be ahead of their blobs. A key of state then keeps its last value
-// that has arrived, and a deploy is left out with all that follows it.
+// which open only with the hashes that those give. Entries may be ahead of their blobs. The restore then ends at the last position
+// whose program and state have arrived, since an older state beside later outputs would emit values again.
 type sealedTail struct {
 	state disk.State
 	files blob.Files
@@ -38,8 +40,10 @@ type sealedTail struct {
 	secret seal.Secret
 	// needed has the blobs to store, once all entries are applied.
 	needed map[blob.ID]bool
-	// runsTo is the last index at which the program was here, or 0.
-	runsTo uint64
+	// best is the last index at which the program was here and the fewest keys of state were missing, or 0.
+	// Those are none, unless the copy has no whole position.
+	best   uint64
+	fewest int
 	// No entry past until is applied. A first attempt has then shown the end of the log.
 	until uint64
 	end   *logEnd
@@ -53,12 +57,14 @@ type sealedAs struct {
 // logEnd is what the whole log would have given.
 type logEnd struct {
 	time    int64
-	traffic map[string]ledger.Traffic
+	program ident.Hash
+	// taken has how many values each input and source had brought.
+	taken map[string]uint64
 }
 
 func newSealedTail(state disk.State, files blob.Files) *sealedTail {
 	return &sealedTail{
-		state: state, files: files, until: math.MaxUint64,
+		state: state, files: files, until: math.MaxUint64, fewest: math.MaxInt,
 		restored: map[blob.ID]bool{}, listed: map[blob.ID]bool{}, arrived: map[blob.ID]bool{}, named: map[blob.ID]sealedAs{},
 	}
 }
@@ -83,7 +89,7 @@ func (t *sealedTail) take(key, value []byte) (err error) {
 		if t.ledger, err = ledger.Open(t.state, 0); err != nil {
 			return err
 		}
-		t.ledger.KeepStopgaps(t.lacks)
+		t.ledger.WatchState(t.lacks)
 		t.follow(t.ledger.Blobs())
 	}
 	if name, isBlob := bytes.CutPrefix(key, []byte(sealedBlob)); isBlob {
@@ -111,8 +117,12 @@ func (t *sealedTail) follow(gained []ledger.Use) {
 	for _, use := range gained {
 		t.lacks(use.ID)
 	}
-	if t.secret = seal.Secret(t.ledger.View.BlobSecret()); !t.lacks(t.ledger.ProgramBlob()) {
-		t.runsTo = t.ledger.Index
+	if secret := seal.Secret(t.ledger.View.BlobSecret()); secret != t.secret {
+		t.secret = secret
+		t.ledger.WatchState(t.lacks)
+	}
+	if missing := t.ledger.MissingKeys(); missing <= t.fewest && !t.lacks(t.ledger.ProgramBlob()) {
+		t.best, t.fewest = t.ledger.Index, missing
 	}
 }
 
@@ -130,13 +140,13 @@ func (t *sealedTail) lacks(id blob.ID) bool {
 }
 
 func (t *sealedTail) takeBlob(name blob.ID, sealed []byte) error {
-	if t.runsTo != t.ledger.Index {
+	if t.best != t.ledger.Index {
 		return nil
 	}
 	if t.needed == nil {
 		t.needed = map[blob.ID]bool{}
-		for _, id := range t.ledger.RestoredBlobs() {
-			t.needed[id] = !t.lacks(id)
+		for _, use := range t.ledger.Blobs() {
+			t.needed[use.ID] = !t.lacks(use.ID)
 		}
 	}
 	as := t.named[name]
@@ -151,14 +161,24 @@ func (t *sealedTail) takeBlob(name blob.ID, sealed []byte) error {
 	return t.files.Put(blob.Blob{ID: as.id, Data: data})
 }
 
-// beforeMissingProgram returns the tail for a second attempt, if this one has ended without a program after it had one.
-func (t *sealedTail) beforeMissingProgram() *sealedTail {
-	if t.runsTo == 0 || t.runsTo == t.ledger.Index {
+// secondAttempt returns the tail for one, if this one has gone past its best position.
+func (t *sealedTail) secondAttempt() *sealedTail {
+	if t.best == 0 || t.best == t.ledger.Index {
 		return nil
 	}
 	again := newSealedTail(t.state, t.files)
-	again.until, again.end = t.runsTo, &logEnd{t.ledger.Time, t.ledger.Traffic()}
+	again.until, again.end = t.best, &logEnd{t.ledger.Time, t.ledger.View.Program, valuesTaken(t.ledger)}
 	return again
+}
+
+func valuesTaken(l *ledger.Ledger) map[string]uint64 {
+	taken, traffic := map[string]uint64{}, l.Traffic()
+	for _, c := range l.Graph.Components {
+		if c.Edge == shape.Input || c.Edge == shape.Source {
+			taken[c.Name] = traffic[c.Name].Out
+		}
+	}
+	return taken
 }
 
 // finish returns the ledger as the last entry left it, with all of that in the state.
@@ -172,21 +192,21 @@ func (t *sealedTail) finish() (*ledger.Ledger, error) {
 	if err := checkpointNow(t.ledger, t.state); err != nil {
 		return nil, err
 	}
-	first, err := ledger.Open(t.state, 0)
-	if err == nil {
-		first.InheritStopgaps(t.ledger)
-	}
-	return first, err
+	return ledger.Open(t.state, 0)
 }
 
 func (t *sealedTail) reportLeftOut() {
 	l := t.ledger
-	l.ReportLoss("recover", fmt.Sprintf("a deployed program had not reached the copy that this Body was recovered from, "+
-		"so that deploy is left out, with all that was saved from %s to %s", ledger.Moment(l.Time), ledger.Moment(t.end.time)))
-	traffic := l.Traffic()
-	for _, c := range l.Graph.Components {
-		if had, has := t.end.traffic[c.Name].Out, traffic[c.Name].Out; had > has && (c.Edge == shape.Input || c.Edge == shape.Source) {
-			l.ReportLoss(c.Name, "this Body lacks "+english.Plural(int(had-has), "value", "")+" that came after a deploy which its recovery left out")
+	cause := fmt.Sprintf("a large state or program had not reached the copy that this Body was recovered from, "+
+		"so all that was saved from %s to %s is left out", ledger.Moment(l.Time), ledger.Moment(t.end.time))
+	if t.end.program != l.View.Program {
+		cause += ", including a deploy"
+	}
+	l.ReportLoss("recover", cause)
+	taken := valuesTaken(l)
+	for _, name := range slices.Sorted(maps.Keys(t.end.taken)) {
+		if had, has := t.end.taken[name], taken[name]; had > has {
+			l.ReportLoss(name, "this Body lacks "+english.Plural(int(had-has), "value", "")+" that came in the time which its recovery left out")
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (r *restorer) restore() (*ledger.Ledger, blob.Files, error) {
 	return l, blob.Files{Disk: blobDrive{heir}, PieceBytes: r.tuning.PieceBytes}, err
 }
 
-// check requires the program, and that each page is one that was written, and no older than in an earlier restore.
+// check requires the program, and that the pages are those of the restored count's beat, and no older than in an earlier restore.
 func (r *restorer) check() {
 	l, files, err := r.restore()
 	if err != nil {
@@ -150,6 +150,8 @@ func (r *restorer) check() {
 			r.fail("%s: page %d is restored as of beat %d, though the holder had it as of beat %d", history.Missing, page, n, r.had[page])
 		case n > r.count || n > 0 && (n%pages != uint64(page) || !bytes.Contains(stored, pageOf(n))):
 			r.fail("page %d of beat %d was never written so, by beat %d", page, n, r.count)
+		case n+pages <= r.count:
+			r.fail("page %d is restored as of beat %d beside the count of beat %d, which the home never had together", page, n, r.count)
 		case n <= r.savedBeat():
 			r.had[page] = n
 		}
