@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strconv"
@@ -97,12 +98,16 @@ func (b *bulkPath) saveMore(count int) {
 	})
 }
 
-func (w *world) awaitCollection() {
+// awaitCollection waits for the checkpoints that free the blobs that have been read. These blind holders must then lose every file.
+func (w *world) awaitCollection(emptied ...*machine) {
 	w.draining = true
 	w.review()
 	w.await("the blobs to be collected", 3*settleLimit, func() bool {
 		return !slices.ContainsFunc(w.holders(), func(m *machine) bool { return m.drive.blobBytes() >= bulkBytes })
 	})
+	for _, m := range emptied {
+		w.await("the blind holder's blobs to go", settleLimit, func() bool { return len(m.drive.blobs) == 0 })
+	}
 	w.rest(0)
 }
 
@@ -174,12 +179,35 @@ func (w *world) sealedHeirs() {
 	if w.oneIn(2) { // A third at home takes its seat.
 		w.join(home[0].offers, func() {})
 		w.settle()
-		if slices.Contains(w.holders(), remote) || len(remote.drive.blobs) == 0 {
-			w.fail("the blind holder has kept its seat, or given up its blobs")
+		if slices.Contains(w.holders(), remote) {
+			w.fail("the blind holder has kept its seat")
 		}
+		bulk.requireSealedOn(remote)
 	}
 	read()
 	bulk.drain()
-	w.awaitCollection()
-	w.await("the blind holder's blobs to go", 3*settleLimit, func() bool { return remote.drive.blobBytes() < bulkBytes })
+	w.awaitCollection(remote)
+}
+
+// requireSealedOn checks that a blind holder has each of the large values that wait, and that its file opens.
+func (b *bulkPath) requireSealedOn(remote *machine) {
+	lacking := b.savedPads()
+	if len(lacking) == 0 {
+		b.fail("no large value waits")
+	}
+	files := blob.Files{Disk: blobDrive{&drive{files: remote.drive.image(), world: b.world}}, PieceBytes: b.tuning.PieceBytes, Matches: blind.BlobMatches}
+	for _, m := range without(b.holders(), remote) {
+		for name := range m.drive.blobs {
+			id := b.blobNamed(name)
+			for _, secret := range b.blobSecrets {
+				sealed, _ := files.Get(blind.BlobName(secret, id))
+				if data, err := blind.OpenBlob(secret, id, sealed); err == nil {
+					maps.DeleteFunc(lacking, func(pad string, _ bool) bool { return bytes.Contains(data, []byte(pad)) })
+				}
+			}
+		}
+	}
+	if len(lacking) > 0 {
+		b.fail("the blind holder lacks %d of the large values that wait", len(lacking))
+	}
 }
