@@ -131,6 +131,7 @@ script "hold" {
   send  = previous == "" ? [] : [substr(previous, 0, 3)]
 }
 output "kept" { from = hold }
+output "seen" { from = hold }
 `
 
 // See journal/bugs/restored-state-emits-twice.md.
@@ -145,7 +146,7 @@ func TestACopyThatLacksALargeStateRestoresAnEarlierPositionAndListsTheRest(t *te
 	server.AwaitAway("pi")
 	sendText(server, Quote("one")+"\n"+Quote("two")+"\n")
 	sendText(server, Quote("big"+strings.Repeat("g", 400_000))+"\n")
-	receiveText(server, Quote("one")+"\n"+Quote("two")+"\n") // The large state is saved with the second.
+	server.Do("recv", "seen", "--count", "2") // The large state is saved with the second.
 	SendNumbers(t, server.Dir, 4, 5)
 	server.Kill()
 	o.Host.Stop()
