@@ -89,6 +89,25 @@ func (h *household) awaitEffect(ctx context.Context, at time.Duration) (time.Dur
 	return struck, h.run.await(ctx, at+skew)
 }
 
+// lostAt is when the first of a change's losses began to be inflicted. Call it after awaitEffect.
+func (h *household) lostAt(at time.Duration) time.Duration {
+	var times []time.Duration
+	for _, o := range h.outages {
+		if o.from != at {
+			continue
+		}
+		if i := slices.IndexFunc(h.run.processes, func(p *process) bool { return p.site == o.site }); i >= 0 {
+			times = append(times, h.run.processes[i].effects[at].at)
+		} else {
+			times = append(times, at)
+		}
+	}
+	if len(times) == 0 {
+		return at
+	}
+	return slices.Min(times)
+}
+
 // backAt is when the last of the hosts that return at a change began to serve, or now if one has yet to.
 func (h *household) backAt(at time.Duration) time.Duration {
 	back := at

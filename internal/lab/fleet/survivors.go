@@ -12,9 +12,9 @@ import (
 // A Body that a loss should have left without a majority is held to that at once. But the lab saw its holders some time before,
 // and under overload they may have changed since. So if it then saves, the survivors are asked who holds.
 
-// askSurvivors withdraws the cut of a change, which was made at cutAt, if they show that they had a majority by then.
+// askSurvivors withdraws the cut of a change for the side that shows that it had a majority before the loss.
 // Its violations stand if nobody answers before the next change.
-func (h *household) askSurvivors(ctx context.Context, at, cutAt, next time.Duration) {
+func (h *household) askSurvivors(ctx context.Context, at, next time.Duration) {
 	near, far := h.sides(at, h.away(at, at))
 	for h.run.await(ctx, h.run.now()+sweepEvery) == nil && h.run.now() < next {
 		if !h.checker.CutBroken() {
@@ -25,9 +25,9 @@ func (h *household) askSurvivors(ctx context.Context, at, cutAt, next time.Durat
 				continue
 			}
 			status, plans := h.wordOf(ctx, side[0], at)
-			if status != nil && heldMajority(h.names(side, at), status, plans, cutAt) {
+			if status != nil && heldMajority(h.names(side, at), status, plans, h.lostAt(at)) {
 				h.learn(status)
-				h.withdrawCut(at, h.without(at, h.names(side, at)))
+				h.withdrawCut(at, side)
 				return
 			}
 		}
@@ -59,23 +59,26 @@ func (h *household) wordOf(ctx context.Context, s *site, at time.Duration) (*bod
 func heldMajority(live []string, status *bodyline.Status, plans []datedPlan, lostAt time.Duration) bool {
 	for _, plan := range slices.Backward(plans) {
 		if plan.at <= lostAt {
-			return isMajority(live, view.Names(plan.Roster.Holders)) && isMajority(live, view.Names(plan.Roster.Outgoing)) &&
+			return len(plan.Roster.Holders) > 0 && isMajority(live, view.Names(plan.Roster.Holders)) && isMajority(live, view.Names(plan.Roster.Outgoing)) &&
 				status.Majority && isMajority(live, status.Holders) && isMajority(live, status.Outgoing)
 		}
 	}
 	return false
 }
 
-// withdrawCut leaves only the others without a majority, unless the next change has begun.
-func (h *household) withdrawCut(at time.Duration, others []string) {
+// withdrawCut excuses a side that has shown its majority, unless it is too small to have one or the next change has begun.
+func (h *household) withdrawCut(at time.Duration, side []*site) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.begun > at {
+	proven := h.names(side, at)
+	if h.begun > at || slices.Contains(h.outnumbered(at), proven[0]) {
 		return
 	}
-	h.checker.WithdrawCut()
-	h.run.digest.count(cutsWithdrawn, 1)
-	if len(others) > 0 {
-		h.checker.Cut(h.run.now(), others...)
+	// What may have gone through any host is this side's only if no other is running.
+	if near, far := h.sides(at, h.away(at, at)); len(near) == 0 || len(far) == 0 {
+		proven = append(proven, "")
+	}
+	if h.checker.WithdrawCut(proven...) {
+		h.run.digest.count(cutsWithdrawn, 1)
 	}
 }

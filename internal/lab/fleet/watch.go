@@ -60,8 +60,8 @@ func (h *household) watch(ctx context.Context) {
 		switch outlook {
 		case loses:
 			h.run.digest.count(lostMajority, 1)
-			if cutAt := h.run.now(); h.cut(at) {
-				tasks.Go(func() { h.askSurvivors(ctx, at, cutAt, next) })
+			if h.cut(at) {
+				tasks.Go(func() { h.askSurvivors(ctx, at, next) })
 			}
 		case lacks:
 			h.run.digest.count(lostMajority, map[bool]int64{false: 1}[lacked])

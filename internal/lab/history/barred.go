@@ -12,6 +12,6 @@ func (c *Checker) Barred(host string) (still func() bool) {
 	return func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return c.cut == cut
+		return c.cut == cut && cut.covers(host)
 	}
 }

@@ -88,7 +88,7 @@ type Checker struct {
 	mutex   sync.Mutex
 	program *workload.Program
 	summary Summary
-	// reported counts the violations of each kind, by its format.
+	// reported counts the violations of each kind, which goes by their format, and for a Cut by their host too.
 	reported map[string]int
 
 	timesHeld bool
@@ -157,10 +157,15 @@ func (c *Checker) Report(rule Rule, format string, args ...any) {
 }
 
 func (c *Checker) violate(rule Rule, format string, args ...any) {
+	c.violateAs(string(rule)+format, rule, format, args...)
+}
+
+// violateAs counts a violation, and lists it if it is among the first of its kind.
+func (c *Checker) violateAs(kind string, rule Rule, format string, args ...any) {
 	const keptPerKind = 5
 	c.summary.Violations++
 	c.summary.count(rule, 1)
-	if c.reported[string(rule)+format]++; c.reported[string(rule)+format] <= keptPerKind {
+	if c.reported[kind]++; c.reported[kind] <= keptPerKind {
 		c.summary.First = append(c.summary.First, Violation{rule, fmt.Sprintf(format, args...)})
 	}
 }

@@ -85,7 +85,7 @@ func (c *Checker) Claimed(claim Claim, asked time.Duration) {
 	}
 	known.latest[claim.Host] = progress{claim.Boot, claim.Epoch}
 	if claim.Majority && c.cut.settled(claim.Host, asked) {
-		c.breakCut("%s claims a majority %v after it was left without one", claim.Host, asked-c.cut.since)
+		c.breakCut(claim.Host, "%s claims a majority %v after it was left without one", claim.Host, asked-c.cut.since)
 	}
 	if claim.Head != "" {
 		c.record(claim.Host, claim.Height, claim.Head)

@@ -302,9 +302,17 @@ type cut struct {
 	hosts []string
 	// woke holds when hosts that were paused could first learn of it.
 	woke map[string]time.Duration
-	// broken counts its violations, and kept has those of them that the summary lists.
-	broken int64
-	kept   []Violation
+	// excused names the hosts for which it has been withdrawn.
+	excused []string
+	// broken holds its violations by kind.
+	broken map[string]breach
+}
+
+// breach is one host's violations of one kind, with those of them that the summary lists.
+type breach struct {
+	host   string
+	count  int
+	listed []Violation
 }
 
 // Cut records that these hosts cannot reach a majority, or that nobody can if none are named.
@@ -312,7 +320,7 @@ type cut struct {
 func (c *Checker) Cut(now time.Duration, hosts ...string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.cut = (&cut{since: now, hosts: hosts, woke: map[string]time.Duration{}}); len(hosts) == 0 {
+	if c.cut = (&cut{since: now, hosts: hosts, woke: map[string]time.Duration{}, broken: map[string]breach{}}); len(hosts) == 0 {
 		c.watch = nil
 	}
 	for _, s := range c.senders {
@@ -333,46 +341,59 @@ func (c *Checker) Woke(now time.Duration, host string) {
 func (c *Checker) Heal() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.heal()
-}
-
-func (c *Checker) breakCut(format string, args ...any) {
-	listed := len(c.summary.First)
-	c.violate(Minority, format, args...)
-	c.cut.broken, c.cut.kept = c.cut.broken+1, append(c.cut.kept, c.summary.First[listed:]...)
-}
-
-// CutBroken reports whether the present Cut has had a violation.
-func (c *Checker) CutBroken() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.cut != nil && c.cut.broken > 0
-}
-
-// WithdrawCut ends a Cut that the caller has shown to be its own mistake, and takes back the violations of that one.
-func (c *Checker) WithdrawCut() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.cut == nil {
-		return
-	}
-	c.summary.Violations -= c.cut.broken
-	if c.summary.count(Minority, -c.cut.broken); c.summary.ByRule[Minority] == 0 {
-		delete(c.summary.ByRule, Minority)
-	}
-	c.summary.First = slices.DeleteFunc(c.summary.First, func(v Violation) bool { return slices.Contains(c.cut.kept, v) })
-	c.heal()
-}
-
-func (c *Checker) heal() {
 	c.cut = nil
 	for _, s := range c.senders {
 		s.barredFrom = 0
 	}
 }
 
+// breakCut lists each host's violations apart, so that those which are taken back crowd out no others.
+func (c *Checker) breakCut(host, format string, args ...any) {
+	kind, listed := format+host, len(c.summary.First)
+	c.violateAs(kind, Minority, format, args...)
+	before := c.cut.broken[kind]
+	c.cut.broken[kind] = breach{host, before.count + 1, append(before.listed, c.summary.First[listed:]...)}
+}
+
+// CutBroken reports whether the present Cut has a violation.
+func (c *Checker) CutBroken() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cut != nil && len(c.cut.broken) > 0
+}
+
+// WithdrawCut frees from a Cut of all hosts those that the caller has shown to have had a majority, and takes back their violations of it.
+// An empty name stands for the senders that may go through any host. For all others the Cut stays as it was made.
+// It reports whether there was such a Cut.
+func (c *Checker) WithdrawCut(hosts ...string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cut == nil || len(c.cut.hosts) > 0 {
+		return false
+	}
+	c.cut.excused = append(c.cut.excused, hosts...)
+	for kind, b := range c.cut.broken {
+		if c.cut.covers(b.host) {
+			continue
+		}
+		delete(c.cut.broken, kind)
+		c.reported[kind] -= b.count
+		c.summary.Violations -= int64(b.count)
+		if c.summary.count(Minority, -int64(b.count)); c.summary.ByRule[Minority] == 0 {
+			delete(c.summary.ByRule, Minority)
+		}
+		c.summary.First = slices.DeleteFunc(c.summary.First, func(v Violation) bool { return slices.Contains(b.listed, v) })
+	}
+	for _, s := range c.senders {
+		if !c.cut.covers(s.via) {
+			s.barredFrom = 0
+		}
+	}
+	return true
+}
+
 func (c *cut) covers(host string) bool {
-	return c != nil && (len(c.hosts) == 0 || slices.Contains(c.hosts, host))
+	return c != nil && (len(c.hosts) == 0 || slices.Contains(c.hosts, host)) && !slices.Contains(c.excused, host)
 }
 
 func (c *cut) bar(s *Sender) {

@@ -155,7 +155,7 @@ func (s *Sender) Told(first, last int64, outcome Outcome) {
 	case Saved:
 		evidence, count = toldSaved, &c.summary.Saved
 		if s.barredFrom != 0 && last >= s.barredFrom {
-			c.breakCut("value %d of %s was sent and saved on a side without a majority", last, s)
+			c.breakCut(s.via, "value %d of %s was sent and saved on a side without a majority", last, s)
 		}
 	case Lost:
 		count = &c.summary.Lost
