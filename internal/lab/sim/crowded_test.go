@@ -111,17 +111,22 @@ func (w *world) returnBesideAQuietBody() {
 	}
 }
 
+// noticeTheCrowd has every host know that it is crowded, so that its Bodies rest between their waves.
+func (w *world) noticeTheCrowd() {
+	for _, b := range w.bodies() {
+		for _, m := range b.machines {
+			m.amend(func(c *msg.Condition) { c.Shared, c.Crowded = true, true })
+		}
+	}
+}
+
 // Half of the senders heed their rests, and the others are turned away. The checker holds both to the promises, through a loss.
 func TestBodiesThatRestKeepTheirPromises(t *testing.T) {
 	testkit.Long(t)
 	rests := 0
 	for seed := range uint64(4) {
 		result := scripted(3, crowded(7, 150), func(w *world) {
-			for _, b := range w.bodies() {
-				for _, m := range b.machines {
-					m.amend(func(c *msg.Condition) { c.Shared, c.Crowded = true, true })
-				}
-			}
+			w.noticeTheCrowd()
 			w.excuseAll(crowdedHosts)
 			end := w.surgeAll(crowdedLoad)
 			w.wait(5 * time.Second)
@@ -139,5 +144,40 @@ func TestBodiesThatRestKeepTheirPromises(t *testing.T) {
 	}
 	if rests == 0 {
 		t.Error("no host asked for a rest")
+	}
+}
+
+const slowlyReplaced = "replacing a holder took"
+
+// This shows what is left of journal/bugs/slow-replacement-under-overload.md. The fleet allows a replacement as long.
+func TestABodyThatRestsReplacesAHolderWithinTenSeconds(t *testing.T) {
+	unlessShort(t)
+	if t.Parallel(); known.Bug(t, slowlyReplaced) {
+		return
+	}
+	for seed := range uint64(20) {
+		if result := scripted(3, crowded(11, 200), (*world).replaceUnderOverload)(seed); result.Failure != "" {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
+		}
+	}
+}
+
+func (w *world) replaceUnderOverload() {
+	w.noticeTheCrowd()
+	w.excuseAll(crowdedHosts)
+	end := w.surgeAll(crowdedLoad)
+	w.wait(5 * time.Second)
+	old, began := w.leader(), w.now
+	on := w.powerCut(old)
+	w.replace(old)
+	w.await("the removal", 2*settleLimit, func() bool { return w.newest.MemberByKey(old.key) == nil })
+	took := w.now - began
+	on()
+	all(end, w.unload)()
+	for _, b := range w.bodies() {
+		b.finish() // so that this hides no other failure
+	}
+	if took > 10*time.Second {
+		w.fail("%s %v", slowlyReplaced, took)
 	}
 }
