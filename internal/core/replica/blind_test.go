@@ -29,7 +29,6 @@ type trio struct {
 	now    time.Duration
 	random func() uint64
 	seats  [coop + 1]*seat
-	strain Strain
 	events []func()
 	// passes says which messages arrive, and may change them.
 	passes func(from, to uint64, message []byte) bool
@@ -96,7 +95,7 @@ func (s *seat) boot() {
 func (s *seat) Now() time.Duration                             { return s.now }
 func (s *seat) Go(work, then func())                           { s.events = append(s.events, work, then) }
 func (s *seat) Post(f func())                                  { s.events = append(s.events, f) }
-func (s *seat) Strain() Strain                                 { return s.strain }
+func (*seat) Strain() Strain                                   { return Strain{} }
 func (*seat) Reaches(uint64) bool                              { return true }
 func (*seat) Supplies(uint64) bool                             { return true }
 func (*seat) Message(int) []byte                               { return nil }

@@ -49,7 +49,6 @@ type consensus struct {
 	// urgent is set from the commit of a continuity record or a reservation until the followers have been told.
 	urgent   bool
 	probeDue time.Duration
-	beats    beats
 	thrift   thrift
 	replays  []*catchUp
 	// shortcuts lists the followers that have been offered a snapshot since they last kept up.
@@ -180,7 +179,7 @@ func (r *Replica) noteRole() {
 	}
 	if leading != r.leading {
 		r.leading, r.commits = leading, nil
-		r.thrift, r.replays, r.shortcuts, r.postponed, r.checks, r.beats = thrift{}, nil, nil, nil, leadChecks{}, beats{}
+		r.thrift, r.replays, r.shortcuts, r.postponed, r.checks = thrift{}, nil, nil, nil, leadChecks{}
 		r.closeOutgoing()
 		r.endSealing()
 	}
@@ -279,10 +278,6 @@ func (r *Replica) send(message *pb.Message) {
 		return
 	case pb.MsgVote:
 		r.request = message
-	case pb.MsgHeartbeat:
-		if len(message.Context) == 0 && slices.Contains(r.beats.spared, to) {
-			return
-		}
 	case pb.MsgApp:
 		r.commits = slices.DeleteFunc(r.commits, func(held *pb.Message) bool { return held.GetTo() == to })
 		if r.leading == message.GetTerm() && r.holdReplay(message) {
@@ -377,13 +372,11 @@ func (r *Replica) pollProbe(now time.Duration, needed bool) (next time.Duration)
 		r.probeDue = now + probeInterval
 	case now >= r.probeDue:
 		r.probeDue = now + probeInterval
-		r.spareFollowers(now)
 		r.node.Tick()
 		if len(r.checks.waiting) > 0 { // Raft never finishes a round that is open when the last other voter leaves.
 			r.beginRound()
 		}
 		r.Advance()
-		r.beats.spared = r.beats.spared[:0]
 	}
 	return r.probeDue
 }
