@@ -92,10 +92,37 @@ They differ by little more than the noise, so the simplest was kept.
 - **Damped hunger** ("Try announcing middling hunger only once it has lasted"). It showed no gain with 120 or 150 Bodies, and at 150 every calm was worse. It did better with 220, but ran second there, on a VM whose first round was far slower in both comparisons.
 - **Holding early waves in the gateway** was not built. They would have to keep their order with commands, and a refusal needs no queue.
 
+## Fewer heartbeats showed no gain
+
+While any entry is unanswered, a leader sends every follower ten of Raft's heartbeats a second. Each also ends the batch that is held for that follower. We expected to save 7% of the work in overload.
+"Have a crowded leader send heartbeats only to a silent follower" spared each follower that had all entries, or had saved more within a second. The commit "Send heartbeats to every follower again" undid it.
+
+Each pair ran at once, on four cores each, on a VM that others were loading. Each cell has the build without the change, and then with it. *Second* is the build that had the second four cores.
+
+| Bodies (seed) | Violations | Served | Worst replacement, s | Second |
+|---|---|---|---|---|
+| 175 (406) | 45; 9 | 476; **472** | 8.7; 8.7 | With |
+| 175 (407), both with counters | 1; **2** | 665; **565** | 7.3; **9.4** | Without |
+| 175 (410) | 4; 0 | 517; 583 | 6.8; 3.7 | With |
+| 220 (402) | 0; 0 | 669; 720 | 6.4; 5.8 | With |
+| 220 (403) | 0; **5** | 603; **553** | 4.4; **18** | Without |
+| 250 (409) | 24; **76** | 478; **357** | 8.2; **43** | Without |
+| 270 (404) | 158; 68 | 132; 469 | 47; 45 | With |
+| 270 (405) | 141; 93 | 341; 378 | 7.8; 7.3 | Without |
+| 270 (408) | 531; 443 | 29; 71 | 50; 49 | With |
+
+Two runs without the change came first, with seed 401. With 145 Bodies there was no violation, 606 were served, and the worst replacement took 2.4 s. With 220 those figures were 9, 476 and 9.4 s. We took capacity to be about 130 Bodies, but it varied widely.
+
+- The change served more in five pairs of nine, and the second four cores did in seven. It did better in all three pairs with 270 Bodies, which tempted us, and then much worse with 250.
+- **The rests had already removed most of the cause.** With seed 407 the whole run had 48,000 heartbeats, or about 700 for each second of load, and 29,000 with the change. Before the rests, heartbeats and their answers were 2,600 a second.
+- **The rests move the cliff, and do not remove it.** With 270 Bodies and seed 408 both builds served almost nothing, and some Bodies had not become whole 20 s after the load. All violations in these runs were of that kind or late recoveries.
+
+We also read the code for opening first the members that complete a majority. A restarted host already [replays first for a Body whose client waits](catch-up.md#a-host-that-restarts-with-sixty-busy-bodies), and a member that commits or the plan wait for already has its turns first. We did not measure what a stricter order would add.
+
 ## Costs, and what is left
 
 - Below capacity a crowded host now refuses some inputs after a fault that it used to save late or in time: with 70 Bodies and seed 322, 10.8% were not served against 5.6%.
 - At twice capacity, nearly all the late recoveries that we read follow the end of a split or the return of all hosts. Catching up then fills the cores however little load is admitted.
 - The connections of one Body share one account, so a client that ignores its rests can crowd out a heavy one that heeds them. A Body whose clients use several members gets a share at each.
 - A client that marks new batches as repeats is bounded only by credit.
-- Not built: opening first the members that complete a majority, a join that names whom it replaces, and fewer of Raft's heartbeats. No hold, hunger level or class was removed, since the rule is switched on by the same signs of a crowd, and no removal was measured.
+- Not built: opening first the members that complete a majority, and a join that names whom it replaces. No hold, hunger level or class was removed, since the rule is switched on by the same signs of a crowd, and no removal was measured.
