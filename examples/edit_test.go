@@ -18,6 +18,7 @@ func TestARoomThatIsAddedLaterLights(t *testing.T) {
 		case "attic" {
 			program = "before.hcl"
 			send "hall.occupied" { payload = jsonencode({ occupancy = true }) }
+			expect "hall.lamp" { payload = jsonencode({ state = "ON" }) }
 			deploy {}
 			send "attic.occupied" { payload = jsonencode({ occupancy = true }) }
 			expect "attic.lamp" { payload = jsonencode({ state = "ON" }) }

@@ -39,7 +39,7 @@ func (s *script) version(name string, at hcl.Range) *shape.Program {
 	return s.versions[name]
 }
 
-func (s *script) deploy(step *hclsyntax.Block, watched *[]stream) func(*machine) error {
+func (s *script) deploy(step *hclsyntax.Block, c *trialCase) func(*machine) error {
 	if allow(step.Body, "program", "discard"); len(step.Labels) > 0 {
 		reject(step.DefRange(), `write deploy { program = "other.hcl" }, or deploy {} for the program under test`)
 	}
@@ -49,8 +49,7 @@ func (s *script) deploy(step *hclsyntax.Block, watched *[]stream) func(*machine)
 			discard = append(discard, name.Text())
 		}
 	}
-	next := s.use(step.Body)
-	return func(m *machine) error { return m.deploy(next, discard, *watched) }
+	return s.enter(step.Body, c, discard)
 }
 
 // deploy replaces the machine's program as a Body would, and watches these streams of the new one.

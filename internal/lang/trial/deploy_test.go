@@ -122,16 +122,16 @@ func TestEdits(t *testing.T) {
 			after: `changed "c": from = armed
 				delay "d": from = c; for = "1s"
 				output "o": from = d`,
-			steps: `deploy {}; wait { for = "1m" }; expect "o" { values = [] }; send "armed" { value = false }; wait { for = "1m" }; expect "o" { value = false }`},
+			steps: `expect "o" { value = true }; deploy {}; wait { for = "1m" }; expect "o" { values = [] }; send "armed" { value = false }; wait { for = "1m" }; expect "o" { value = false }`},
 		"nor through a gate that is put in between": {
 			before: `output "o": from = armed`, after: `gate "g": from = armed; by = day` + "\n" + `output "o": from = g`,
-			steps: `deploy {}; expect "o" { values = [] }`},
+			steps: `expect "o" { value = true }; deploy {}; expect "o" { values = [] }`},
 		"an effect under another name does not act again": {
 			before: `mqtt_out "a": from = armed; broker = "mqtt://127.0.0.1"; topic = "t"`, after: `mqtt_out "b": from = armed; broker = "mqtt://127.0.0.1"; topic = "t"`,
 			steps: `deploy {}; expect "b" { values = [] }`},
 		"a new connection brings news once": {
 			before: `output "o": from = armed`, after: `output "o": from = [armed, cold]`,
-			steps: `send "armed" { value = false }; send "temp" { value = 15 }; deploy {}; expect "o" { value = true }`},
+			steps: `send "armed" { value = false }; send "temp" { value = 15 }; expect "o" { values = [true, false] }; deploy {}; expect "o" { value = true }`},
 		"an edited map reaches the gate behind it": {
 			before: `map "m": from = armed; to = !value` + "\n" + `gate "g": from = door; by = m`,
 			after:  `map "m": from = armed; to = value` + "\n" + `gate "g": from = door; by = m`,
@@ -168,32 +168,41 @@ func TestEdits(t *testing.T) {
 				input "i": type = { mode = enum("night", "off", "on"), volts = optional(int) }
 				debounce "k": from = i; key = value.mode; for = "1m"
 				delay "d": from = i; for = "1m"`,
-			steps: `send "temp" { value = 3 }; send "i" { mode = "on" }; deploy {}; send "temp" { value = 1 }; expect "sum" { value = 4.5 }
+			steps: `send "temp" { value = 3 }; send "i" { mode = "on" }; deploy {}; send "temp" { value = 1 }; expect "sum" { values = [3, 4.5] }
 				wait { for = "1m" }; expect "d" { mode = "on" }; expect "k" { mode = "on" }`},
 		"decomposed names survive a combine's edit and a migration": {
 			before: `combine "c": from = { "e\u0301$${" = door }
 				fold "n": from = door; start = { "e\u0301" = 5 }; next = state`,
 			after: `combine "c": from = { "e\u0301$${" = door, t = temp }
 				fold "n": from = temp; start = 0; next = state + 1; migrate = state["e\u0301"]`,
-			steps: `send "door" { value = "a" }; deploy {}; send "temp" { value = 1 }; expect "n" { value = 6 }
+			steps: `send "door" { value = "a" }; expect "n" { value = { "e\u0301" = 5 } }; expect "c" { value = { "e\u0301$${" = "a" } }
+				deploy {}; send "temp" { value = 1 }; expect "n" { value = 6 }
 				expect "c" { value = { "e\u0301$${" = "a", t = 1 } }`},
+		"what was given before a deploy is not forgotten": {
+			steps: `send "door" { value = "open" }; deploy {}; expect "state" { values = [] }`, fails: `["open"]`},
+		"nor through a rename, a wider type and a second deploy": {
+			before: `map "m": from = temp; to = value`, after: `map "half": renamed_from = "m"; from = temp; to = value / 2.0`,
+			steps: `send "temp" { value = 3 }; deploy {}; send "temp" { value = 1 }; deploy {}; expect "half" { values = [3, 0.5] }`},
+		"values that the new type cannot hold are expected first": {
+			before: `map "m": from = temp; to = value`, after: `map "m": from = temp; to = value > 0`,
+			steps: `send "temp" { value = 3 }; deploy {}; expect "m" { values = [] }`, fails: "expect them before the deploy"},
 		"a narrower type asks": {
 			before: `fold "n": from = temp; start = 0.5; next = state`, after: `fold "n": from = temp; start = 0; next = state`,
-			steps: `send "temp" { value = 1 }; deploy {}; expect "n" { values = [] }`, fails: `discard saved data of ["n"]`},
+			steps: `send "temp" { value = 1 }; expect "n" { value = 0.5 }; deploy {}; expect "n" { values = [] }`, fails: `discard saved data of ["n"]`},
 		"so does another key": {
 			before: `fold "n": from = temp; start = 0; next = state`, after: `fold "n": from = temp; key = value; start = 0.5; next = state`,
 			steps: `send "temp" { value = 1 }; deploy {}; expect "n" { values = [] }`, fails: `discard saved data of ["n"]`},
 		"a rename and a migration": {
 			before: `fold "n": from = door; start = 0; next = state + 1`,
 			after:  `fold "m": renamed_from = "n"; from = door; start = { n = 0, since = now }; next = { n = state.n + 1, since = state.since }; migrate = { n = state, since = now }`,
-			steps: `send "door" { values = ["a", "b"] }; deploy {}; wait { for = "1h" }; deploy {}; send "door" { value = "c" }
+			steps: `send "door" { values = ["a", "b"] }; expect "n" { values = [1, 2] }; deploy {}; wait { for = "1h" }; deploy {}; send "door" { value = "c" }
 				expect "m" { value = { n = 3, since = "2026-01-05T12:00:00Z" } }`},
 		"a migration that does not fit": {
 			before: `fold "n": from = door; start = 0; next = state + 1`, after: `fold "n": from = door; start = ""; next = state; migrate = state.count`,
 			steps: `deploy {}; expect "n" { values = [] }`, fails: "(the saved state is int)"},
 		"a renamed group, and back": {
 			before: "group \"g\" {\nvariable \"v\": start = 0; get = door\n}\ng \"a\" {}", after: "group \"g\" {\nvariable \"v\": start = 0; get = door\n}\ng \"b\": renamed_from = \"a\"",
-			steps: `send "a.v" { value = 7 }; deploy {}; send "door" { value = "" }; expect "b.v" { value = 7 }
+			steps: `send "a.v" { value = 7 }; expect "a.v" { values = [0, 7] }; deploy {}; send "door" { value = "" }; expect "b.v" { value = 7 }
 				deploy { program = "before.hcl" }; send "door" { value = "" }; expect "a.v" { value = 7 }`},
 	} {
 		dir := t.TempDir()

@@ -150,7 +150,7 @@ func (s *script) expect(step *hclsyntax.Block, c *trialCase) (run, rest func(*ma
 		return expectErrors(s.constant(values, value.ListOf(value.StringType)).Items()), expectErrors(nil)
 	}
 	on, of := s.find(step, s.streams)
-	*c.watched = append(*c.watched, on)
+	c.stage.watch(step.Labels[0])
 	compared := of
 	acts := s.program.Components[on.Component].Edge == shape.Effect
 	if acts {

@@ -78,8 +78,8 @@ type trialCase struct {
 	at    hcl.Range
 	start time.Time
 	steps []step
-	// watched is what the steps since the last deploy expect.
-	watched *[]stream
+	// stage is that of the step being read.
+	stage *stage
 }
 
 type step struct {
@@ -132,8 +132,8 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 	if allow(block.Body, "start", "program"); block.Body.Attributes["start"] != nil {
 		c.start = s.constant(block.Body.Attributes["start"].Expr, value.TimeType).Time()
 	}
-	first, watched, expects := s.use(block.Body), new([]stream), false
-	c.watched, c.steps = watched, []step{{c.at, func(m *machine) error { return m.deploy(first, nil, *watched) }}}
+	expects := false
+	c.steps = []step{{c.at, s.enter(block.Body, c, nil)}}
 	// What a case looks at once, it accounts for in full; and no error may go unmentioned.
 	ending := []step{{block.CloseBraceRange, expectErrors(nil)}}
 	for _, inner := range block.Body.Blocks {
@@ -152,8 +152,7 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 			for _, check := range ending {
 				c.steps = append(c.steps, step{inner.DefRange(), check.run})
 			}
-			ending, c.watched = ending[:1], new([]stream)
-			run = s.deploy(inner, c.watched)
+			ending, run = ending[:1], s.deploy(inner, c)
 		case "query":
 			run, expects = s.query(inner), true
 		case "expect":

@@ -43,7 +43,7 @@ case "it goes on through a deploy" {
   send "go" { value = 1 }
   deploy {}
   wait { for = "11m" }
-  expect "wash" { values = ["spin", "done"] }
+  expect "wash" { values = ["fill 1", "spin", "done"] }
 }
 
 case "too many steps" {
