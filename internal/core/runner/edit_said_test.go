@@ -86,3 +86,32 @@ func TestAHookTokenStaysWithItsInputAndADeployAsksBeforeCuttingItOff(t *testing.
 		})
 	}
 }
+
+// See journal/bugs/kept-input-repeats-a-retained-press.md.
+func TestADeployAsksBeforeAKeptInputReadsRetainedMessagesAgain(t *testing.T) {
+	t.Parallel()
+	const outside = `broker = "mqtt://hub.example";`
+	source := func(a, b string) string {
+		return fmt.Sprintf(`mqtt_in "a" {; %s;}; mqtt_in "b" {; %s;}; http "door" {; from = [a, b]; url = "http://door";}`, a, b)
+	}
+	const one, two, three, moved = `topics = ["g/1"]`, `topics = ["g/1", "g/2"]`, `topics = ["g/3"]`, `topics = ["g/2", "g/3"]`
+	for name, c := range map[string]struct {
+		before, after string
+		back, asks    bool
+	}{
+		"a topic moves":                   {source(two, three), source(one, moved), false, true},
+		"a topic moves outside":           {source(outside+two, outside+three), source(outside+one, outside+moved), false, true},
+		"a topic is added":                {source(one, three), source(one, moved), false, false},
+		"a topic returns":                 {source(one, three), source(one, moved), true, true},
+		"a topic goes":                    {source(outside+two, three), source(outside+one, three), true, false},
+		"a move to the Body's broker":     {source(outside+one, three), source(one, three), false, false},
+		"back to an outside broker":       {source(one, three), source(outside+one, three), true, true},
+		"back to the Body's broker":       {source(outside+one, three), source(one, three), true, true},
+		"back to another outside broker":  {source(`broker = "mqtt://new.example";`+one, three), source(outside+one, three), true, true},
+		"back to another way of decoding": {source(outside+one+`; emit = "x"`, three), source(outside+one, three), true, false},
+	} {
+		if text, asks := newOwner(t, c.before).said(c.after, c.back); asks != c.asks {
+			t.Errorf("%s: asks is %v, and it says %s", name, asks, text)
+		}
+	}
+}

@@ -13,6 +13,8 @@ import (
 
 // subscription is what an MQTT input reads. It is empty for any other component.
 type subscription struct {
+	// broker is empty for the Body's own.
+	broker   string
 	filters  []string
 	retained bool
 }
@@ -22,10 +24,12 @@ func subscriptionOf(c *shape.Component, instance func() *component.Instance) (s 
 		return s
 	}
 	if c.Broker != nil {
-		return subscription{c.Broker.Filters, c.Broker.Retained}
+		return subscription{filters: c.Broker.Filters, retained: c.Broker.Retained}
 	}
-	if source, is := instance().Source.(interface{ Subscription() ([]string, bool) }); is {
-		s.filters, s.retained = source.Subscription()
+	if source, is := instance().Source.(interface {
+		Subscription() (string, []string, bool)
+	}); is {
+		s.broker, s.filters, s.retained = source.Subscription()
 	}
 	return s
 }
@@ -34,30 +38,44 @@ func (s subscription) overlaps(filter string) bool {
 	return slices.ContainsFunc(s.filters, func(own string) bool { return mqtttopic.Overlap(own, filter) })
 }
 
+// without lists the filters that another subscription lacks.
+func (s subscription) without(other subscription) []string {
+	return slices.DeleteFunc(slices.Clone(s.filters), func(filter string) bool { return slices.Contains(other.filters, filter) })
+}
+
 // replays gives shape.Edit.Replays. build makes a component of the next program.
 func (from Deployed) replays(next []shape.Component, was []int, edit *shape.Edit, back bool, build func(c int) *component.Instance) (replays []shape.Replay) {
-	before := func(old int) subscription {
-		return subscriptionOf(&from.Components[old], func() *component.Instance { return &from.Instances[old] })
+	// By old position: what each input read, and what of that it gives up.
+	before, dropped := make([]subscription, len(from.Components)), map[int]subscription{}
+	for old := range before {
+		if before[old] = subscriptionOf(&from.Components[old], func() *component.Instance { return &from.Instances[old] }); len(before[old].filters) > 0 {
+			dropped[old] = before[old]
+		}
 	}
-	var removed subscription
-	for old := range from.Components {
-		if filters := before(old).filters; len(filters) > 0 && !slices.Contains(was, old) {
-			removed.filters = append(removed.filters, filters...)
+	after := make([]subscription, len(next))
+	for c, old := range was {
+		if old != handover.None && !handover.Edited(&from.Components[old], &next[c], edit) {
+			delete(dropped, old)
+			continue
+		}
+		after[c] = subscriptionOf(&next[c], func() *component.Instance { return build(c) })
+		if had, is := dropped[old]; is {
+			dropped[old] = subscription{filters: had.without(after[c])}
 		}
 	}
 	for c, old := range was {
-		if old != handover.None && !handover.Edited(&from.Components[old], &next[c], edit) {
+		reads, gained := after[c], after[c].filters
+		if old != handover.None && before[old].broker == reads.broker && (reads.broker == "" || before[old].retained && handover.KeepsState(&from.Components[old], &next[c], edit)) {
+			gained = reads.without(before[old])
+		}
+		if !reads.retained || reads.broker == "" && len(gained) == 0 {
 			continue
 		}
-		reads := subscriptionOf(&next[c], func() *component.Instance { return build(c) })
-		if old != handover.None && next[c].Broker != nil && from.Components[old].Broker != nil {
-			had := before(old).filters
-			reads.filters = slices.DeleteFunc(slices.Clone(reads.filters), func(filter string) bool { return slices.Contains(had, filter) })
+		again := back && len(gained) > 0
+		for other, lost := range dropped {
+			again = again || other != old && slices.ContainsFunc(gained, lost.overlaps)
 		}
-		if reads.retained && len(reads.filters) > 0 {
-			again := back && old == handover.None || slices.ContainsFunc(reads.filters, removed.overlaps)
-			replays = append(replays, shape.Replay{Source: next[c].Name, Again: again})
-		}
+		replays = append(replays, shape.Replay{Source: next[c].Name, Again: again})
 	}
 	return replays
 }

@@ -51,9 +51,9 @@ func BuildIn(b component.Builder) component.Processor {
 	return s
 }
 
-// Subscription tells a deploy what it reads, and whether any retained messages count.
-func (s *subscriber) Subscription() (filters []string, retained bool) {
-	return s.filters, s.retained != "ignore"
+// Subscription tells a deploy where and what it reads, and whether any retained messages count.
+func (s *subscriber) Subscription() (broker string, filters []string, retained bool) {
+	return s.url.String(), s.filters, s.retained != "ignore"
 }
 
 // LegacyFill is that of its Reader.
