@@ -40,9 +40,16 @@ output "tickets" {
 			t.Errorf("%s gave %s, not %s", route, answer, want)
 		}
 	}
-	for _, edit := range [][3]string{{"order", "", "other"}, {"buy", `renamed_from = "order"`, "other"}, {"buy", "", "other"}, {"book", `renamed_from = "buy"`, "order"}} {
-		input := edit[0]
-		d.Do("deploy", Write(t, "program.hcl", fmt.Sprintf(source, input, edit[1], edit[2])), "--discard", "order") // for its hook token
+	for _, edit := range [][4]string{{"order", "", "other"}, {"buy", `renamed_from = "order"`, "other", "order"}, {"buy", "", "other"}, {"book", `renamed_from = "buy"`, "order", "order"}} {
+		input, hooked := edit[0], edit[3]
+		deploy := []string{"deploy", Write(t, "program.hcl", fmt.Sprintf(source, input, edit[1], edit[2]))}
+		if hooked != "" {
+			if asked := Attempt(t, "", append(deploy, "--dir", d.Dir)...); asked.Status == 0 || strings.Count(asked.Stdout+asked.Stderr, "DISCARDS") != 1 {
+				t.Fatalf("the deploy of %s must ask about a hook token alone: %+v", input, asked)
+			}
+			deploy = append(deploy, "--discard", hooked)
+		}
+		d.Do(deploy...)
 		post("call/"+input, app.Token, "a", `{"seats":2}`, `"sold":2}`)
 		if input != "buy" {
 			hook := Fetch[bodyline.Token](t, "token", "issue", input, "--role", "hook", "--dir", d.Dir)
@@ -58,20 +65,19 @@ func TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
-	hook := HookAt(laptop)
-	pi.Impose("link", "300ms") // The laptop hears of the deploy only once it has the request.
-	pi.Do("deploy", "--discard", "in", Write(t, "program.hcl", `input "back" {
+	hook := Issue(t, laptop.Dir, "use") // A hook token would end with the takeover.
+	pi.Impose("link", "300ms")          // The laptop hears of the deploy only once it has the request.
+	pi.Deploy(`input "back" {
   type         = int
   renamed_from = "in"
 }
 input "in" { type = int }
 output "out" { from = back }
-output "new" { from = in }`))
-	if status, content := postKeyedSeven(t, hook); status != 401 && status < 500 { // Its token has ended.
+output "new" { from = in }`)
+	if status, content := postKeyedSeven(t, hook); status != 200 && status < 500 {
 		t.Errorf("the first try was answered %d: %s", status, content)
 	}
 	pi.Impose("link", "0ms")
-	hook.Token = newHookToken(pi)
 	Eventually(t, "the repeat is saved", func() bool { status, _ := postKeyedSeven(t, hook); return status == 200 })
 	pi.Send("in", "9")
 	Values(t, pi.Dir, "new", "7", "9")

@@ -6,11 +6,11 @@
 
 **Cause.** In a pause that the Body could not end by itself, only the timers on the way to a comparison waited for what was stuck. The others went on, to make room or to turn a heater off.
 
-**Fix.** Every timer that a value can move or cancel waits, as it does for a block without a host. Only a plain `delay`'s still go on. The judge allows no more than that.
+**Fix.** A timer that a value can move or cancel waits, as it does for a block without a host, unless its block [has another source to serve](timer-with-a-second-source-passes.md). A plain `delay`'s still go on. The judge allows no more than that.
 
 **Cost.** A heater's off-timer waits while the values in front of it are paused, and `status` names that wait. A Body that only such timers could empty takes in what they wait for until it has grown by a quarter of its limit, and then stays full until the limit is raised.
 
-**Tests.** `TestNoTimerPassesAValueThatWouldMoveItInALastingPause` and `TestADebounceWaitsForValuesThatAnUnreadOutputHoldsUp` failed before. Four tests of timers that go ahead had used a `sequence` in such a pause, and now use a `delay`, with the same checks.
+**Tests.** `TestNoTimerPassesAValueThatWouldMoveItInALastingPause` and `TestADebounceWaitsForValuesThatAnUnreadOutputHoldsUp` failed before. Four tests of timers that go ahead had used a `sequence` in such a pause, and now use a `delay`. Two of them also run with a `sequence` that has a second source, to keep their checks of keyed timers.
 
 ## Through a delay
 

@@ -41,20 +41,36 @@ func TestTimersThatGoAheadTogetherShareNoTurnAfterAPlan(t *testing.T) {
 	o.shows("out", "1 -1 2 -2 3 -3")
 }
 
+// forTimersThatGoAhead runs a test with both blocks whose timers pass a pause of far: a delay in a lasting one, and a keyed
+// one that has another source to serve. The output must have want once far has returned, and in the end the rest too.
+func forTimersThatGoAhead(t *testing.T, test func(o *owner, want, rest string)) {
+	const far = `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};`
+	t.Run("delay", func(t *testing.T) {
+		o := newOwner(t, far+`delay "near" {; from = far; for = "20s";}; map "less" {; from = near; to = -value;}; output "out" { from = [far, less] }`)
+		o.lasting = true
+		test(o, "1 2 -1 -2 10 20", " -10 -20")
+	})
+	t.Run("keyed", func(t *testing.T) {
+		test(newOwner(t, far+`input "other" { type = int }; output "out" { from = [far, near] };
+			sequence "near" {; from = [far, other]; key = value; steps = [{ emit = -value }, { wait = "20s", emit = 0 }];}`), "1 -1 2 -2 0 0 10 -10 20 -20", " 0 0")
+	})
+}
+
 func TestATimerThatReturnsGoesAheadBehindThoseThatPassedIt(t *testing.T) {
 	t.Parallel()
-	o := newOwner(t, `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};
-		delay "near" {; from = far; for = "20s";}; map "less" {; from = near; to = -value;}; output "out" { from = [far, less] }`)
-	o.lasting = true
-	o.tellLater("door", "1")
-	o.tellLater("door", "2")
-	o.without("door")
-	o.pause(o.positions([]string{"far"})...)
-	o.tellLater("door", "3")
-	o.live(o.now + int64(25*time.Second))
-	o.pause()
-	o.live(o.now + int64(time.Second))
-	o.shows("out", "1 2 -1 -2 10 20")
+	forTimersThatGoAhead(t, func(o *owner, want, rest string) {
+		o.tellLater("door", "1")
+		o.tellLater("door", "2")
+		o.without("door")
+		o.pause(o.positions([]string{"far"})...)
+		o.tellLater("door", "3")
+		o.live(o.now + int64(25*time.Second))
+		o.pause()
+		o.live(o.now + int64(time.Second))
+		o.shows("out", want)
+		o.live(o.now + int64(time.Minute))
+		o.shows("out", want+rest)
+	})
 }
 
 func TestTheValuesOfADelayThatWasPassedKeepTheirAges(t *testing.T) {
@@ -127,33 +143,34 @@ func TestTimersThatGoAheadKeepTheirPathsInOrderBesideAJoinThatWaits(t *testing.T
 
 func TestATimerThatReturnsFollowsOneWhoseStepIsStillOnItsWay(t *testing.T) {
 	t.Parallel()
-	o := newOwner(t, `input "door" { type = int }; sequence "far" {; from = door; key = value; steps = [{ emit = value }, { wait = "10s", emit = value * 10 }];};
-		delay "near" {; from = far; for = "20s";}; map "less" {; from = near; to = -value;}; output "out" { from = [far, less] }`)
-	o.lasting = true
-	o.move(2, []string{"near"})
-	start := o.now
-	o.tellLater("door", "1")
-	o.tellLater("door", "2")
-	placement := slices.Clone(o.saved.View.Plan.Placement)
-	placement[o.positions([]string{"door"})[0]] = 0
-	o.place(placement...)
-	o.pause(o.positions([]string{"far"})...)
-	o.tellLater("door", "3")
-	o.live(start + int64(19*time.Second))
-	sites := o.sites
-	o.sites, o.frozen, o.now = sites[:1], true, start+int64(21*time.Second)
-	for near := sites[1]; ; { // It fires its timers, and then its link stands still.
-		pass(&near.down, len(near.down))
-		if near.Round(o.now); len(near.units[o.positions([]string{"near"})[0]].pending) < 2 {
-			break
+	forTimersThatGoAhead(t, func(o *owner, want, rest string) {
+		o.move(2, []string{"near"})
+		start := o.now
+		o.tellLater("door", "1")
+		o.tellLater("door", "2")
+		placement := slices.Clone(o.saved.View.Plan.Placement)
+		placement[o.positions([]string{"door"})[0]] = 0
+		o.place(placement...)
+		o.pause(o.positions([]string{"far"})...)
+		o.tellLater("door", "3")
+		o.live(start + int64(19*time.Second))
+		sites := o.sites
+		o.sites, o.frozen, o.now = sites[:1], true, start+int64(21*time.Second)
+		for near := sites[1]; ; { // It fires its timers, and then its link stands still.
+			pass(&near.down, len(near.down))
+			if near.Round(o.now); len(near.units[o.positions([]string{"near"})[0]].pending) < 2 {
+				break
+			}
+			pass(&near.up, len(near.up))
 		}
-		pass(&near.up, len(near.up))
-	}
-	o.pause()
-	o.live(o.now + int64(time.Second))
-	o.sites, o.frozen = sites, false
-	o.live(o.now + int64(time.Second))
-	o.shows("out", "1 2 -1 -2 10 20")
+		o.pause()
+		o.live(o.now + int64(time.Second))
+		o.sites, o.frozen = sites, false
+		o.live(o.now + int64(time.Second))
+		o.shows("out", want)
+		o.live(o.now + int64(time.Minute))
+		o.shows("out", want+rest)
+	})
 }
 
 func TestATimerKeepsItsPlaceThoughAnUnrelatedPauseEnds(t *testing.T) {

@@ -31,3 +31,22 @@ func TestPathsMaySwapBehindAPassOnlyWhereNoOrderKeepsBothRules(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/two-seeds-out-of-order.md.
+func TestAValueBeginsAtItsSourceOrALoopsTimerHoweverFarBack(t *testing.T) {
+	const source, loop, delay = 0, 1, 2
+	j := &Judge{graph: &graph.Graph{Program: &shape.Program{Components: []shape.Component{
+		{}, {From: []shape.Link{{Component: source}, {Component: delay}}}, {From: []shape.Link{{Component: loop}}},
+	}}}}
+	for rings, want := range map[bool]int{false: source, true: loop} {
+		for _, timers := range []int{1, 200} {
+			last := &call{component: loop, rings: rings, cause: &call{component: source}}
+			for range timers {
+				last = &call{component: delay, rings: true, cause: last}
+			}
+			if got := j.beginning(j.ancestry(last)).component; got != want {
+				t.Errorf("behind %d timers it began at %d, not %d", timers, got, want)
+			}
+		}
+	}
+}
