@@ -29,13 +29,30 @@ func misreading(b *judge.Metadata, k *judge.Carry) (effects []int) {
 	return effects
 }
 
+// reset lists the effects that get another mode, retain or qos while values wait for them, as they do while the device is away.
+func reset(b *judge.Metadata, k *judge.Carry) (effects []int) {
+	for c := range k.Graph.Components {
+		remaking := k.Edit.Of(k.Graph.Components[c].Name).Remaking
+		if remaking == nil || remaking.Is.Whole.Borrows == 0 || !remaking.Is.Alter(remaking.Was) {
+			continue
+		}
+		for edge := range k.Graph.Nodes[c].Edges {
+			if b.WaitsOn(k, edge) {
+				effects = append(effects, c)
+				break
+			}
+		}
+	}
+	return effects
+}
+
 // fate is what a deploy does to the actions that an effect holds.
 type fate int
 
 const (
 	// outdated actions go out as they were made, which is not as the new block would make them.
 	outdated fate = iota
-	// altered ones get other headers, and refused ones go to errors.
+	// altered ones get other headers or settings, and refused ones go to errors.
 	altered
 	refused
 )

@@ -24,6 +24,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	behind := behindAfter(&t.Metadata, k)
 	note(unordered(t, k), "the order of values that wait on paths which meet there")
 	note(rewired(&t.Metadata, k, behind), "the latest value that those which wait for it should be judged by")
+	note(misjudging(k, behind), "the meaning of earlier values that are still on their way to it, which it would judge by what is so now")
 	note(switched(&t.Metadata, k), "its place among the values that wait in front of a join")
 	note(overwritten(t, k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
 	if overqueued := t.Overqueued(k, plan); k.Edit.InTurn {
@@ -34,8 +35,9 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	note(crowded(k, plan, unprimed, behind), "the place of a present value behind the values that wait on the way to it")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	note(misreading(&t.Metadata, k), "the meaning of values that wait for it, since its new expressions would get values from before the edit")
+	note(reset(&t.Metadata, k), "the mode, retain or qos that the values which wait for it were sent under, since they get the new ones")
 	note(holding(&t.Metadata, k, refused), "actions that wait or are in doubt, which may go to errors, since both where they go and what they say have changed")
-	note(holding(&t.Metadata, k, altered), "the headers of actions from before version 7 that wait or are in doubt, which get the new ones")
+	note(holding(&t.Metadata, k, altered), "the mode, retain, qos or headers that actions which wait or are in doubt were made with, since they get the new ones")
 	for c, old := range k.States {
 		if !k.Edit.InTurn && behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
 			upset[c] = append(upset[c], "the order of waiting values and the present values of two deploys")
@@ -164,6 +166,34 @@ func rewired(b *judge.Metadata, k *judge.Carry, behind []bool) (components []int
 				components = append(components, c)
 				break
 			}
+		}
+	}
+	return components
+}
+
+// misjudging lists the components that a new connection brings values from before the deploy, while a slot may hold a later one.
+// See journal/bugs/new-gate-arms-the-past.md.
+func misjudging(k *judge.Carry, behind []bool) (components []int) {
+	g := k.Graph
+	// By component: whether such values come through it, whether it is kept or follows one that is, and whether it judges them so.
+	late, known, judges := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
+	for c := range g.Components {
+		component := &g.Components[c]
+		known[c] = k.Components[c] != graph.None || slices.ContainsFunc(component.From, func(link shape.Link) bool { return known[link.Component] })
+		carriers := map[int]bool{}
+		for input, link := range component.From {
+			from, isNew := link.Component, k.Edges[g.Nodes[c].In+input] == graph.None
+			if (late[from] || isNew && behind[from]) && (component.Slot(input) == "" || component.Presents) {
+				late[c], carriers[input] = true, true
+			}
+		}
+		for input, link := range component.From {
+			others := len(carriers) > 1 || late[c] && !carriers[input]
+			judges[c] = judges[c] || others && component.Slot(input) != "" && known[link.Component]
+		}
+		// The owner knows a pairer by the block that it serves.
+		if pairer, paired := shape.Pairer(g.Components, c); (judges[c] || paired && judges[pairer]) && len(component.Variables()) == 0 {
+			components = append(components, c)
 		}
 	}
 	return components

@@ -249,3 +249,30 @@ func TestActionsOfVersion6OutlastTheRiseAndAskBeforeTheirHeadersChange(t *testin
 		}
 	}
 }
+
+// See journal/bugs/edit-changes-how-actions-act.md.
+func TestADeployAsksBeforeWaitingActionsGetAnotherModeRetainOrQoS(t *testing.T) {
+	t.Parallel()
+	const file, out = `file "it" {; from = in; line = value; path = "diary";`, `mqtt_out "it" {; from = in; topic = "door"; broker = "mqtt://hub";`
+	for _, c := range []struct{ block, setting, place string }{{file, `mode = "replace";`, "diary"}, {out, "retain = true;", "hub"}, {out, "qos = 0;", "hub"}} {
+		source := func(setting, place string) string {
+			return `input "in" { type = string };` + strings.Replace(c.block, c.place, place, 1) + setting + "}"
+		}
+		for _, settings := range [][2]string{{"", c.setting}, {c.setting, ""}} {
+			was, is := settings[0], settings[1]
+			o := newOwner(t, source(was, c.place))
+			o.sleep("it") // as when no host reaches its device
+			o.tellLater("in", `"a"`)
+			o.asks(source(is, c.place), "it")
+			o.asks(source(was, "other"), "")
+			o.sleep("")
+			o.asks(source(is, c.place), "it")
+			o.asks(source(is, "other"), "it")
+			o.asks(source(was, "other"), "")
+			o.put(source(was, "other"))
+			o.asks(source(is, "other"), "it")
+			o.endAction("it", 1)
+			o.asks(source(is, "other"), "")
+		}
+	}
+}

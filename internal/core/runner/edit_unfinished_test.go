@@ -1,12 +1,14 @@
 package runner
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // asks checks which components the leader would have the owner confirm, among members with these offers.
@@ -197,4 +199,53 @@ func TestAnEditedComponentOfMixedTypesTakesItsBacklogBeforeAPresentValue(t *test
 	o.later(lamp("[wall, master]"))
 	o.sleep("")
 	o.shows("lamp", "1 2 0.5")
+}
+
+// See journal/bugs/new-gate-arms-the-past.md.
+func TestADeployAsksBeforeANewConnectionBringsEarlierValuesToALaterSetting(t *testing.T) {
+	t.Parallel()
+	const base = `input "door" { type = int }; input "side" { type = int }; input "armed" { type = bool }; variable "level" { start = 1 };
+		map "opened" {; from = door; to = value;}; output "diary" { from = opened }; output "out" { from = it };`
+	const plain, gate = `merge "it" { from = [side] }`, `gate "it" {; from = %s; by = armed;};`
+	for name, c := range map[string]struct{ before, after string }{
+		"a new gate":          {plain, `merge "it" { from = [side, alarm] }; gate "alarm" {; from = opened; by = armed;}`},
+		"behind a new block":  {plain, `merge "it" { from = [side, alarm] }; map "same" {; from = opened; to = value;}; gate "alarm" {; from = same; by = armed;}`},
+		"a kept gate":         {fmt.Sprintf(gate, "side"), fmt.Sprintf(gate, "[side, opened]")},
+		"a variable's reader": {plain, `merge "it" { from = [side, scaled] }; map "scaled" {; from = opened; to = value * level;}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t, base+c.before)
+			o.sleep("opened")
+			o.tellLater("armed", "false")
+			o.tellLater("door", "1", "2")
+			o.tellLater("armed", "true")
+			if text, asks := o.said(base+c.after, false); !asks || !strings.Contains(text, "judge by what is so now") {
+				t.Fatalf("asks is %v, and it says %s", asks, text)
+			}
+			o.sleep("")
+			o.asks(base+c.after, "")
+			o.put(base + c.after)
+			o.tellLater("door", "3")
+			o.shows("out", "3")
+		})
+	}
+}
+
+// See journal/bugs/new-gate-arms-the-past.md.
+func TestANewReaderGetsNoValueFromBeforeItsDeploy(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "the new fold gave") {
+		return
+	}
+	const base = `input "in" { type = int }; map "far" {; from = in; to = value;}; output "diary" { from = far };`
+	o := newOwner(t, base)
+	o.sleep("far")
+	o.tellLater("in", "1", "2")
+	if o.confirm(base + `fold "sum" {; from = far; start = 0; next = state + value;}; output "out" { from = sum }`) {
+		return
+	}
+	o.tellLater("in", "10")
+	if o.sleep(""); o.printed("out") != "10" {
+		t.Errorf("the new fold gave %s, and 10 where no value waited", o.printed("out"))
+	}
 }

@@ -8,7 +8,7 @@ type Maker struct {
 	// Says stands for all that decides what an action says, and is 0 if that is not known. Goes stands for where it goes.
 	Says int64 `json:"says,omitempty"`
 	Goes int64 `json:"goes,omitempty"`
-	// Borrows stands for the headers that its actions lack, and so get from whichever block sends them. It is 0 if they are whole.
+	// Borrows stands for the headers or settings that its actions lack, and so get from whichever block sends them. It is 0 if they are whole.
 	Borrows int64 `json:"borrows,omitempty"`
 }
 
@@ -28,7 +28,7 @@ func (b Makers) Refuse(m Maker) bool {
 	return !b.Say(m) && m.Goes != b.Whole.Goes && m.Goes != b.Former.Goes
 }
 
-// Alter reports whether the block would send a maker's actions with other headers.
+// Alter reports whether the block would send a maker's actions with other headers or settings.
 func (b Makers) Alter(m Maker) bool { return m.Borrows != 0 && m.Borrows != b.Former.Borrows }
 
 // Remaking is what a deploy does to an effect's fingerprints.

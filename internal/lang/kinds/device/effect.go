@@ -24,8 +24,8 @@ type Effect[O any] struct {
 	Actor[O]
 	// Prepare turns a value into an order, which is saved before it is carried out.
 	Prepare func(at Moment, v component.Value) (O, error)
-	// Complete, if it is set, adds the block's constants to an order. Before version 7, Perform joined them to it instead,
-	// and Borrows stands for them.
+	// Complete, if it is set, adds the block's constants to an order. Before version 7, Perform joined them to it instead.
+	// Borrows stands for those, or without Complete for the settings by which Perform changes what an order does.
 	Complete func(*O)
 	Borrows  int64
 	// From is the type of those values, and Recipe stands for what Prepare and Complete make of them.

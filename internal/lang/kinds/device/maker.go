@@ -35,6 +35,9 @@ func (e *Effect[O]) sign(b component.Builder) {
 		Whole:  shape.Maker{Says: saysOf(whole[:]), Goes: FrameOf(e.Address...)},
 		Former: shape.Maker{Says: saysOf(recipe), Goes: e.Frame, Borrows: e.Borrows},
 	}
+	if e.Complete == nil {
+		e.makers.Whole.Borrows = e.Borrows
+	}
 	if e.Address == nil {
 		e.makers.Whole.Goes = e.Frame
 	}

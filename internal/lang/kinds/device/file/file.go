@@ -50,7 +50,7 @@ func Build(b component.Builder) component.Processor {
 		w.line = device.ContentOf(b, device.ValueOr(b, "line", from))
 	}
 	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe}
-	e.Address = []any{fmt.Sprint(e.Frame, w.stamped)}
+	e.Address, e.Borrows = []any{fmt.Sprint(e.Frame, w.stamped)}, device.FrameOf(fmt.Sprint(w.replace))
 	e.Prepare = func(at device.Moment, v component.Value) (entry, error) {
 		text, err := w.line.Render(at, v)
 		return entry{Line: text}, err

@@ -62,6 +62,7 @@ func BuildOut(b component.Builder) component.Processor {
 	return (&device.Effect[publication]{
 		Actor: p, Prepare: prepare, Repeatable: p.retain, AtOnce: device.Parallel(b),
 		From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe,
+		Borrows: device.FrameOf(fmt.Sprint(p.retain, p.qos)),
 	}).Declare(b)
 }
 
