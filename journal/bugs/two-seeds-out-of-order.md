@@ -22,10 +22,10 @@ So on a host that is behind the leader, any value that is saved within that lag 
 **Cause.** An older value, V, had been passed by a path round the fold. Further on, V so stood behind the first path's value on one connection, and before the second path's by the order of a `map`.
 Connections keep their order, and paths keep the order that a block chose, so the second path's value could not go first. The manual says that "pass" lets such paths change places, but the judge looked only at the two values' own histories.
 
-**Fix.** The judge allows a swap for which it finds such a value in between. The product is unchanged.
+**Fix.** The judge allows a swap for which it finds such a value in between, which was passed where the first path's value had gone ahead of it. The product is unchanged.
 
-**Test.** `TestPathsMaySwapBehindAPassOnlyWhereNoOrderKeepsBothRules` has that case, and four that each lack one of its conditions. The seed passes.
+**Test.** `TestPathsMaySwapBehindAPassOnlyWhereNoOrderKeepsBothRules` has that case, and six that each lack one of its conditions. The seed passes.
 
 ## A long queue hid where a value began
 
-Seed 7501478 then failed, though the runner had kept to the manual: a `debounce` went on while a value was stuck in an input without a host. The judge follows a value back for 60 calls, and a busy `delay` sets each timer from the last, so it never reached that input. For this rule it now goes all the way.
+Seed 7501478 then failed, though the runner had kept to the manual: a `debounce` went on while a value was stuck in an input without a host. The judge follows a value back for 60 calls, and a busy `delay` sets each timer from the last, so it never reached that input. For this rule it now goes all the way, as `TestAValueBeginsAtItsSourceOrALoopsTimerHoweverFarBack` checks.

@@ -271,13 +271,17 @@ func (j *Judge) mayChangePlaces(firsts, laters []*call) bool {
 	return false
 }
 
-// isForcedByAPass reports whether no order could have put a value before first. That is so if a value which was passed
-// follows first on its connection, and goes before this one by the order of a component that both have come through.
+// isForcedByAPass reports whether no order could have put a value before first. That is so if a value which was passed, at a component
+// that first had gone through ahead of it, follows first on its connection, and goes before this one by the order of a component that both have come through.
 func (j *Judge) isForcedByAPass(first *call, laters []*call) bool {
+	firsts := j.ancestry(first)[1:]
+	passedByFirst := func(c *call) bool {
+		return c.passed && slices.ContainsFunc(firsts, func(own *call) bool { return own.component == c.component && own.number < c.number })
+	}
 	return j.hasGivenUp(first.source(), first.component) && slices.ContainsFunc(j.parts[first.component].calls[first.number+1:], func(between *call) bool {
 		ancestry := j.ancestry(between)[1:]
 		its, later := lastShared(ancestry, laters[1:])
-		return between.input == first.input && its != nil && its.number < later.number && slices.ContainsFunc(ancestry, func(c *call) bool { return c.passed })
+		return between.input == first.input && its != nil && its.number < later.number && slices.ContainsFunc(ancestry, passedByFirst)
 	})
 }
 
