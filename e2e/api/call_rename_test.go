@@ -65,22 +65,76 @@ func TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
-	hook := Issue(t, laptop.Dir, "use") // A hook token would end with the takeover.
-	pi.Impose("link", "300ms")          // The laptop hears of the deploy only once it has the request.
-	pi.Deploy(`input "back" {
+	hook := HookAt(laptop)
+	pi.Impose("link", "300ms") // The laptop hears of the deploy only once it has the request.
+	pi.Do("deploy", "--discard", "in", Write(t, "program.hcl", `input "back" {
   type         = int
   renamed_from = "in"
 }
 input "in" { type = int }
 output "out" { from = back }
-output "new" { from = in }`)
-	if status, content := postKeyedSeven(t, hook); status != 200 && status < 500 {
+output "new" { from = in }`))
+	if status, content := postKeyedSeven(t, hook); status != 401 && status < 500 { // Its token has ended.
 		t.Errorf("the first try was answered %d: %s", status, content)
 	}
 	pi.Impose("link", "0ms")
+	hook.Token = newHookToken(pi)
 	Eventually(t, "the repeat is saved", func() bool { status, _ := postKeyedSeven(t, hook); return status == 200 })
 	pi.Send("in", "9")
 	Values(t, pi.Dir, "new", "7", "9")
+}
+
+// Unlike a hook token, this one outlasts the takeover, so the first try is not refused. See journal/bugs/newcomer-doubles-key.md.
+func TestAKeyedCallEntersOnceThoughANewInputTakesItsName(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	const shop = `input "in" { type = int }
+output "out" { from = in }
+input "order" { type = { call = string, seats = int } }
+fold "sold" {
+  from  = order
+  start = 0
+  next  = state + value.seats
+  emit  = { call = value.call, sold = state }
+}
+output "tickets" {
+  from = sold
+  keep = "1h"
+}
+`
+	pi, laptop := WithLaptop(t)
+	pi.Deploy(shop)
+	app := Issue(t, laptop.Dir, "use")
+	order := func(key string, seats int) (status int, content string) {
+		w, body := app.Dial(), fmt.Sprintf(`{"seats":%d}`, seats)
+		_, err := fmt.Fprintf(w, "POST /v1/call/order HTTP/1.1\r\nHost: body\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+			app.Token, key, len(body), body)
+		Must(t, err)
+		return w.Answer()
+	}
+	answered := func(key string, seats int) (content string) {
+		Eventually(t, "an answer", func() (ok bool) {
+			var status int
+			status, content = order(key, seats)
+			return status == 200
+		})
+		return content
+	}
+	answered("first", 1)
+	pi.Impose("link", "300ms") // The laptop hears of the deploy only once it has the request.
+	pi.Deploy(shop + `input "back" {
+  type         = { call = string, seats = int }
+  renamed_from = "order"
+}
+output "aside" { from = back }`)
+	if status, content := order("a", 20); status != 200 && status < 500 {
+		t.Errorf("the first try was answered %d: %s", status, content)
+	}
+	pi.Impose("link", "0ms")
+	answered("a", 20)
+	if content := answered("last", 300); !strings.Contains(content, `"sold":321}`) {
+		t.Errorf("the call did not enter once: %s", content)
+	}
 }
 
 // See journal/bugs/returning-input-forgets-keys.md.

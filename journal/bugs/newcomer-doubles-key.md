@@ -10,4 +10,4 @@
 
 **Cost.** A keyed request that meets such a deploy has to be sent again.
 
-**Test.** `TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName` failed before. Calls pass the same check.
+**Test.** `TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName` failed before. A hook token now ends with such a takeover, so `TestAKeyedCallEntersOnceThoughANewInputTakesItsName` checks the same with a call.
