@@ -8,4 +8,6 @@
 
 **Fix.** The deploy works out which topics each input gains and gives up. At another broker it gains them all. It asks if a rollback has an input gain any, or if one gains what another gives up.
 
+**Wrong guess.** At first any topic that returned in a rollback asked. But the Body's broker remembers what a kept input has had, as `TestAnInputCountsEachRetainedMessageOnceThroughEditsAndRestarts` showed by failing, so that case does not.
+
 **Test.** `TestADeployAsksBeforeAKeptInputReadsRetainedMessagesAgain` failed before.

@@ -71,7 +71,9 @@ func (from Deployed) replays(next []shape.Component, was []int, edit *shape.Edit
 		if !reads.retained || reads.broker == "" && len(gained) == 0 {
 			continue
 		}
-		again := back && len(gained) > 0
+		// The Body's broker remembers what an input has had, also under topics that it has since given up.
+		remembered := old != handover.None && reads.broker == "" && from.Components[old].Broker != nil && from.Components[old].Edge == shape.Source
+		again := back && len(gained) > 0 && !remembered
 		for other, lost := range dropped {
 			again = again || other != old && slices.ContainsFunc(gained, lost.overlaps)
 		}
