@@ -10,4 +10,4 @@
 
 **Cost.** A keyed request that meets such a deploy has to be sent again.
 
-**Test.** `TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName` failed before. A hook token now ends with such a takeover, so `TestAKeyedCallEntersOnceThoughANewInputTakesItsName` checks the same with a call.
+**Test.** `TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName` failed before. A hook token now ends with such a takeover, so `TestAKeyedCallEntersOnceThoughANewInputTakesItsName` has a first try that is accepted. That one also passes without the fix, since a call fetches the latest program first, which leaves only a moment for the deploy.
