@@ -16,7 +16,7 @@ Only the chosen designs were built. The others were weighed on paper.
 A runner counts its timers after each turn and each page that it reads, so the sum passes the bound by no more than one of those. It gives up the components with the most, since the one that added the last timer may be a small rule.
 The bound is the lesser of the Body's allowance and its part in the host's account, which is half of the machine. A Body may hold four times what the account has left, as on a disk. So the largest Body stops first, and a neighbour still has room.
 
-A component gets a new try after a deploy, a larger allowance, or once an eighth more than it had is free. A try that fails has found a greater need, so the tries end.
+A component gets a new try after a deploy, a larger allowance, or once its saved timers fit. A try that fails has found a need greater than the room, so one of the two must change before the next. The first rule, an eighth more than it had, [stopped components for good](bugs/timers-escape-allow-memory.md#the-retry-went-by-a-past-size).
 Meanwhile its values wait on disk, as for any component without a host, and its inputs are refused only at the Body's limit.
 
 The allowance bounds timers, and separately calls and buffers, so a Body that uses all three can have more than it in all. The collector's garbage comes on top.

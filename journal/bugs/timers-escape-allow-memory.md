@@ -15,3 +15,29 @@ A Body that `78350ae1` had left with 1.6 million timers, in 732 MiB, started in 
 **Tests.** `TestTimersPastABodysMemoryWaitForMoreAndNoneIsLost` and `TestTimersPastAHostsMemoryMoveToALargerHost` failed before. `TestTheUnitWithTheMostTimersWaitsWhileTheyHaveNoRoom` shows the runner's part.
 
 The same keys in eight folds took that host to 528 MiB. That is mostly garbage, which follows the limit: with 128 MiB by `GOMEMLIMIT` they peaked at 184, from 53 before the keys.
+
+## The retry went by a past size
+
+**Found by** an independent tester (a model), in the fix above. Neither case lost a value.
+
+**How it showed.** A burst moved a `debounce` from two small hosts to a large one, where all its timers fired. When that host was lost, the small ones still refused the component, which had no timers.
+And on a lone host with 8 MiB, a component with 29,500 timers was ousted by another's brief burst, and stayed refused after that had passed.
+
+**Cause.** A host remembered the bytes that the component had when it was ousted, and waited until 9/8 of that was free. It never looked at what the component had since, and one with over 8/9 of the room could never pass.
+
+**Fix.** A host takes the number of timers from its own ledger, and tries again as soon as they fit, with no margin. The ledger does not count their names apart from state, so it goes by the mean size that it saw. A ledger that is behind the plan is not used, since it could prompt tries in vain until it caught up.
+
+**Cost.** Without the margin, a Body whose timers keep crossing the bound gets a new plan at each crossing.
+
+**Tests.** `TestAHostTakesBackAComponentWhoseTimersHaveFiredElsewhere` and `TestAComponentThatNearlyFillsTheRoomReturnsAfterAnothersBurst` failed before.
+
+## A host without a ledger (open)
+
+A host that is neither a holder nor a standby cannot see that the timers have fired elsewhere, so it still goes by the past size. A restart of that host, a changed program or a larger allowance clears that.
+Forgetting the size once the component has run elsewhere would have two small hosts pass it back and forth for ever. The leader must tell the number.
+`TestAHostThatHoldsNoCopyTakesBackAComponentWhoseTimersHaveFired` is marked.
+
+## Overdue timers do not fire (open)
+
+**Found by** the same tester. A component runs only once all its timers are in memory. So after a burst past the bound, with no larger host, even those that are overdue stay unfired, also after a restart, until the allowance is raised. None is lost.
+The cure is [an index by time](../memory-account.md#timers). `TestOverdueTimersPastTheBoundFire` is marked.

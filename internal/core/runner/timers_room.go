@@ -20,10 +20,15 @@ type timerRoom struct {
 	ousted []Ousted
 }
 
-// Ousted is a component whose timers have no room, and the bytes of those that it had here.
+// Ousted is a component whose timers have no room, with the number and the bytes of those that it had here.
 type Ousted struct {
-	Component int
-	Bytes     int64
+	Component     int
+	Timers, Bytes int64
+}
+
+// BytesOf estimates the memory of another number of its timers, whose names have at most so many bytes in all.
+func (o Ousted) BytesOf(timers, names int64) int64 {
+	return min(o.Bytes*timers/max(o.Timers, 1), timers*timerMemory+names)
 }
 
 // SetTimerRoom bounds the memory of all timers.
@@ -76,7 +81,7 @@ func (r *Runner) oust() {
 			break
 		}
 		u.halt()
-		u.isOusted, excess, r.ousted = true, excess-u.timersHeld, append(r.ousted, Ousted{u.index, u.timersHeld})
+		u.isOusted, excess, r.ousted = true, excess-u.timersHeld, append(r.ousted, Ousted{u.index, int64(len(u.timers)), u.timersHeld})
 	}
 	r.reviewPaging()
 }

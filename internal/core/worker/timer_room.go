@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/runner"
 )
 
 // timerRoom is what the host leaves for the Body's timers. Like a cramp, it outlasts each runner.
@@ -20,8 +21,7 @@ type timerRoom struct {
 }
 
 type ouster struct {
-	// bytes is the least that its timers need.
-	bytes  int64
+	runner.Ousted
 	reason string
 }
 
@@ -46,7 +46,7 @@ func (w *Worker) drawForTimers() (complete bool) {
 }
 
 // reviewTimers reports whether other components are ousted than before. One gets a new try in another program, with a larger
-// allowance, or once there is room for an eighth more than it had. So a try that fails has found a greater need, and the tries end.
+// allowance, or once its timers fit. A try that fails has found a need greater than the room, so one of the two must change before the next.
 func (w *Worker) reviewTimers() (changed bool) {
 	t, program, complete := &w.timers, w.member.Program(), w.drawForTimers()
 	allowance := cmp.Or(w.member.Condition.TimerBytes, math.MaxInt64)
@@ -56,9 +56,9 @@ func (w *Worker) reviewTimers() (changed bool) {
 	if len(t.ousted) > 0 && complete {
 		free := t.most - t.held
 		for _, name := range slices.Sorted(maps.Keys(t.ousted)) {
-			if need := t.ousted[name].bytes; need+need/8 <= free {
+			if need := w.timersNeed(t.ousted[name].Ousted); need <= free {
 				delete(t.ousted, name)
-				free, changed = free-need-need/8, true
+				free, changed = free-need, true
 			}
 		}
 	}
@@ -74,9 +74,19 @@ func (w *Worker) reviewTimers() (changed bool) {
 			t.ousted = map[string]ouster{}
 		}
 		t.program, t.allowance = program.Hash, allowance
-		t.ousted[name], changed = ouster{o.Bytes, w.lacksTimerRoom()}, true
+		t.ousted[name], changed = ouster{o, w.lacksTimerRoom()}, true
 	}
 	return changed
+}
+
+// timersNeed is the memory for the timers that a component has saved. Without a ledger that has reached the plan, it is what it had here.
+func (w *Worker) timersNeed(o runner.Ousted) int64 {
+	saved := w.member.Saved()
+	if saved == nil || saved.Graph == nil || saved.Graph.Hash != w.timers.program || saved.View.Plan.Epoch < w.member.View().Plan.Epoch {
+		return o.Bytes
+	}
+	account := &saved.Accounts[o.Component]
+	return o.BytesOf(account.Timers, account.Bytes)
 }
 
 func (w *Worker) lacksTimerRoom() string {
