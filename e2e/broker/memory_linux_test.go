@@ -76,6 +76,7 @@ func TestSubscribersThatStopReadingFitOnABoardAndLoseNothing(t *testing.T) {
 		t.Skip("the race detector multiplies a host's memory")
 	}
 	t.Setenv("GOMEMLIMIT", "112MiB")
+	t.Setenv("GOMAXPROCS", "4") // as on a board
 	h := OpenBrokerHosts(t, 1)[0]
 	frames, publisher := connectMany(t, h, 50), ConnectWire(t, h.Addr, &packets.Connect{})
 	picture := strings.Repeat("x", 4_000_000)

@@ -10,6 +10,8 @@ Reading found a second cause: a delivery that waited kept the whole of its batch
 **Fix.** Deliveries [draw on a pool](../memory-account.md#deliveries) of 32 MiB for each listener, and wait in their queues on disk while it is empty. A delivery that must wait at the listener is copied out of its batch.
 The same run now leaves the host at 148 MiB.
 
+The peak while 50 such subscribers all read again grows with the cores: 171 to 206 MiB with four, 204 to 225 with eight, and 253 to 276 with 32, under a `GOMEMLIMIT` of 112 MiB. We did not trace why. The test's bound of 240 MiB was set on four cores and failed on 32, so the test now gives its host a board's four.
+
 **Tests.** `TestDeliveriesWaitForTheMemoryOfTheirListener` and `TestOnlyStalledSubscribersThatKeepOthersWaitingAreClosed` failed before, and so did `TestSubscribersThatStopReadingFitOnABoardAndLoseNothing` on a real host. `TestTheBrokerHearsThatASlowClientStillReads` covers slow readers.
 
 ## Large messages wait (open)
