@@ -19,8 +19,6 @@ A lone holder never waits for a remote standby after a reboot, or the house woul
 
 **A fourth way.** A second tester removed the host on which `enrol` had run. The co-op had joined by that host's invite, so it became unconfirmed, and our first rule dropped the replica of such a member, since a thief may have enrolled it. To go on feeding it would give a thief's key all that is saved later. It now keeps what it has, and is paused until `keep` or `remove`.
 
-**A fourth way.** A second tester removed the host on which `enrol` had run. The co-op had joined by that host's invite, so it became unconfirmed, and our first rule dropped the replica of such a member, since a thief may have enrolled it. To go on feeding it would give a thief's key all that is saved later. It now keeps what it has, and is paused until `keep` or `remove`.
-
-**Tests.** `TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew`, `TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew`, `TestNoChangeAtHomeDeletesTheSealedCopy` and `TestALoneHostRebootsWithoutItsRemoteStandby`. The simulator's check of roles now requires the replica that it used to forbid.
+**Tests.** `TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew`, `TestNoChangeAtHomeDeletesTheSealedCopy` and `TestALoneHostRebootsWithoutItsRemoteStandby`. The simulator's check of roles now requires the replica that it used to forbid.
 
 **Not done.** `status` says whether the copy is current, behind or out of reach, but not how old one is that is out of reach.

@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -95,8 +96,11 @@ func (host *Host) allows(bytes int64) bool {
 	return (c.DiskShare == 0 || view.LimitWithin(c.DiskShare) >= bytes) && (c.DiskRoom == 0 || c.DiskRoom >= bytes)
 }
 
-// allowsSealed reports whether a blind member's host has room for a copy of a Body that stores so much.
-func (host *Host) allowsSealed(bytes int64) bool {
-	c := &host.Hello.Condition
-	return host.allows(bytes) && (c.DiskShare == 0 || view.SealedLimitWithin(c.DiskShare) >= bytes)
+// outgrows reports whether the Body is known to be too large for a blind member's copy. Its share is known while it is away too.
+func (f *Facts) outgrows(member *view.Member) bool {
+	host, share := f.hostOf(member), member.DiskShare
+	if host != nil {
+		share = cmp.Or(host.Hello.Condition.DiskShare, share)
+	}
+	return share > 0 && view.SealedLimitWithin(share) < f.Stored || host != nil && (host.Hello.Condition.Full || !host.allows(f.Stored))
 }

@@ -20,7 +20,10 @@ func (s *Steward) Wants(member *view.Member) bool {
 // Pauses reports whether a member, which may be nil, keeps a sealed copy that is to get nothing new. That is so while
 // its host has no room, or it may be a thief's, unless the Body needs it as a holder.
 func (s *Steward) Pauses(v *view.View, member *view.Member) bool {
-	return member != nil && member.Blind && !v.Needed().Votes(member.ReplicaID) && !s.maySeat(member) && (v.Barred(member) || member.ID == s.outgrown)
+	if member == nil || !member.Blind || v.Needed().Votes(member.ReplicaID) || s.maySeat(member) {
+		return false
+	}
+	return member.Decider != 0 || member.ID == s.outgrown || !s.knowsRoom && v.DoesWithout(member)
 }
 
 // maySeat reports whether a member, which may be nil, should have a replica with which it could hold.
@@ -40,7 +43,8 @@ func (r review) chooseStandIns() {
 	holders := v.Roster().Holders
 	sleepersHold := len(v.Holders.Voters) > 1 && v.Holders.Majority(func(id uint64) bool { return v.Sleeps(v.MemberByReplica(id)) })
 	needsHeir := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && v.Holders.Votes(m.ReplicaID) })
-	r.barred, r.remote, r.outgrown = r.barred[:0], 0, 0
+	outgrown := r.outgrown
+	r.barred, r.remote, r.outgrown, r.knowsRoom = r.barred[:0], 0, 0, true
 	var able []Member
 	var small []*view.Member
 	for i := range v.Members {
@@ -61,7 +65,7 @@ func (r review) chooseStandIns() {
 		if v.KeepsRemoteCopy(member) && (member.ReplicaID != 0 || here && !r.full(member)) {
 			r.remote = member.ID
 		}
-		if !votes && host != nil && v.DoesWithout(member) && (r.full(member) || !host.allowsSealed(r.Stored)) {
+		if !votes && v.DoesWithout(member) && (r.outgrows(member) || host == nil && member.ID == outgrown) {
 			r.outgrown = member.ID
 		}
 		if !member.MayHold() || r.full(member) || !kept && !here || barred && !votes && !needsHeir {

@@ -37,8 +37,9 @@ type Steward struct {
 	// standIns are the members that should have replicas, though they offer no storage or are barred.
 	standIns, barred []view.MemberID
 	tooSmall         msg.IDSet
-	// outgrown is the member whose sealed copy has no room for the Body.
-	outgrown view.MemberID
+	// outgrown is the member whose sealed copy has no room for the Body. That is unknown until knowsRoom is set.
+	outgrown  view.MemberID
+	knowsRoom bool
 	// remote is the remote holder, if it keeps a replica whether or not it has a seat.
 	remote view.MemberID
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.

@@ -192,7 +192,7 @@ func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
 		}
 	case u.image == nil:
 	// An image keeps the store from freeing space, and the log from being trimmed.
-	case u.sealer != s.key, r.outdated(u), r.log.bytesAfter(u.Index) > 2*r.storedBytes+int64(r.mostUnwritten()/2):
+	case u.sealer != s.key, r.paused(s.to), r.outdated(u), r.log.bytesAfter(u.Index) > 2*r.storedBytes+int64(r.mostUnwritten()/2):
 		r.endUpload(false)
 	case now >= u.heardAt+resumeTime && !r.Owner.Reaches(s.to):
 		r.endUpload(false)
