@@ -74,6 +74,8 @@ type lateRecovery struct {
 	kind        figure
 	since, took time.Duration
 	live        []string
+	// outputs counts the late ones, and behind those of them whose every route could wait behind another source's stuck values.
+	outputs, behind int
 }
 
 // judgeRecoveries reports each late one, unless the chain shows holders of whom no majority was up.
@@ -85,6 +87,14 @@ func (h *household) judgeRecoveries(plans []datedPlan) {
 			continue
 		}
 		h.run.digest.sampleTime(late.kind, late.took)
+		h.run.digest.count(lateOutputs, int64(late.outputs))
+		h.run.digest.count(lateOutputsBehind, int64(late.behind))
+		if h.run.digest.count(lateRecoveries, 1); late.behind > 0 && late.behind == late.outputs {
+			h.run.digest.count(lateRecoveriesBehind, 1)
+			h.checker.Report(history.SlowRecovery, "%s: %v after the change at %v, only outputs that could wait behind another source's stuck values had yet to flow",
+				late.kind, late.took.Round(time.Millisecond), late.since)
+			continue
+		}
 		h.checker.Report(history.SlowRecovery, "%s: %v after the change at %v, its outputs had yet to flow", late.kind, late.took.Round(time.Millisecond), late.since)
 	}
 }

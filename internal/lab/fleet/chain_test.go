@@ -1,10 +1,15 @@
 package fleet
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 func TestOnlyHoldersWithoutAMajorityExcuseALateRecovery(t *testing.T) {
@@ -34,5 +39,32 @@ func TestOnlyHoldersWithoutAMajorityExcuseALateRecovery(t *testing.T) {
 		if lackedMajority(c.plans, late) != c.excused {
 			t.Errorf("%s: excused should be %v", name, c.excused)
 		}
+	}
+}
+
+func TestRecoveriesBehindAnotherSourceAreViolationsAndAreCountedApart(t *testing.T) {
+	program, err := workload.Generate(workload.Mixed, 1, 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var paths []string
+	for position := range 2 {
+		l := &layout{Config: Config{Bodies: 2, Machines: 2}, phases: make([]phase, calmPhase+1)}
+		h := &household{run: &run{digest: newDigest(l, Machine{Position: position})}, checker: history.New(program)}
+		h.late = []lateRecovery{{outputs: 2, behind: 2}, {outputs: 3, behind: 1}, {outputs: 1}}
+		h.judgeRecoveries(nil)
+		h.run.digest.add(h.checker.Summary())
+		text, err := json.Marshal(h.run.digest)
+		if paths = append(paths, filepath.Join(t.TempDir(), "digest.json")); err != nil || os.WriteFile(paths[position], text, 0o600) != nil {
+			t.Fatal("the digest could not be written:", err)
+		}
+	}
+	merged, err := Merge(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := merged.Report()
+	if want := (Lateness{Recoveries: 6, RecoveriesBehind: 2, Outputs: 12, OutputsBehind: 6}); report.Late != want || report.Violations != 6 {
+		t.Errorf("the report has %+v and %d violations, not %+v and 6", report.Late, report.Violations, want)
 	}
 }

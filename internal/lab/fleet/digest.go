@@ -32,6 +32,13 @@ const (
 	overtaken         figure = ": overtaken"
 	holdersHadChanged figure = ": holders had changed"
 
+	// These count the changes after which outputs were late, and those outputs. An output is behind if its every route
+	// could wait behind another source's stuck values, and a change is if all its late outputs are.
+	lateRecoveries       figure = "late recoveries"
+	lateRecoveriesBehind figure = "late recoveries behind"
+	lateOutputs          figure = "late outputs"
+	lateOutputsBehind    figure = "late outputs behind"
+
 	lostMajority     figure = "lost majority"
 	cutsWithdrawn    figure = "cuts withdrawn"
 	sidesChecked     figure = "sides checked"

@@ -19,6 +19,8 @@ type Report struct {
 	history.Summary
 	WorstRecovery float64 `json:"worst_recovery_s"`
 	LostMajority  int64   `json:"lost_majority"`
+	// Late counts what missed the limit of a recovery. Each of its recoveries is a violation.
+	Late Lateness `json:"late"`
 	// KeptMajority counts those of them in which the survivors showed that the holders had changed before the loss.
 	KeptMajority int64 `json:"kept_majority,omitempty"`
 	// Vouches counts the times that an owner ended a wait for a holder that had been replaced.
@@ -39,6 +41,15 @@ type Report struct {
 	Disk float64 `json:"disk_mib_per_body"`
 
 	digest *Digest
+}
+
+// Lateness counts late recoveries and their late outputs. Of those, it counts apart the outputs whose every route could wait behind
+// another source's stuck values, and the recoveries in which no other output was late.
+type Lateness struct {
+	Recoveries       int64 `json:"recoveries"`
+	RecoveriesBehind int64 `json:"recoveries_behind_another_source"`
+	Outputs          int64 `json:"outputs"`
+	OutputsBehind    int64 `json:"outputs_behind_another_source"`
 }
 
 // Distribution sums up the samples of one figure.
@@ -137,6 +148,7 @@ func (d *Digest) Report() *Report {
 		Config: d.Config, Makeup: d.Fleet, Cores: d.Cores, Summary: d.Summary, digest: d,
 		Vouches: d.Counts[vouches], LongWaits: d.Counts[longWaits],
 		LostMajority: d.Counts[lostMajority], KeptMajority: d.Counts[cutsWithdrawn], UntouchedPlans: d.Counts[untouchedPlans],
+		Late:    Lateness{d.Counts[lateRecoveries], d.Counts[lateRecoveriesBehind], d.Counts[lateOutputs], d.Counts[lateOutputsBehind]},
 		Figures: map[string]Distribution{}, Refusals: d.counted(refusedFor), PlanCauses: d.counted(unpromptedPlans),
 		Held: d.counted(heldBy), Disk: lab.MiB(d.Counts[diskBytes]) / float64(d.Config.Bodies),
 	}
@@ -224,6 +236,10 @@ func (r *Report) String() string {
 		for _, account := range slices.Sorted(slices.Values(r.digest.Accounts[f])) {
 			t.Row("", "%s", account)
 		}
+	}
+	if l := r.Late; l.Recoveries > 0 {
+		t.Row("late recoveries", "%d, with %d late outputs", l.Recoveries, l.Outputs)
+		t.Row("  behind another source", "%d of those outputs could wait behind another source's stuck values, and %d recoveries had no other", l.OutputsBehind, l.RecoveriesBehind)
 	}
 	t.Verdict(r.Summary)
 	return t.String()

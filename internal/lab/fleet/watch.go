@@ -171,7 +171,9 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 	}
 	switch {
 	case isLate(took, starting) && !h.mayWaitAfter(at):
-		h.late = append(h.late, lateRecovery{kind: kind, since: since, took: took, live: live})
+		late := lateRecovery{kind: kind, since: since, took: took, live: live}
+		late.outputs, late.behind = recovery.Late(allowed(starting) - (began - since))
+		h.late = append(h.late, late)
 	case h.waitedSince(since): // that is timed apart
 	case done || took > history.RecoveryLimit:
 		digest.sampleTime(kind, took)
@@ -182,8 +184,10 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 
 // isLate allows for the time that a returning host took to begin serving, but for no more of it than a recovery may take.
 // Promise 4 "needs a host that can run the component, and a majority of holders whose disks work".
-func isLate(took, starting time.Duration) bool {
-	return took-min(starting, history.RecoveryLimit) > history.RecoveryLimit
+func isLate(took, starting time.Duration) bool { return took > allowed(starting) }
+
+func allowed(starting time.Duration) time.Duration {
+	return min(starting, history.RecoveryLimit) + history.RecoveryLimit
 }
 
 // canvass asks every member that is running what it makes of a loss.

@@ -76,3 +76,33 @@ func TestAWaitBehindAnotherSourceCanBeHeldToTheLimit(t *testing.T) {
 		t.Errorf("%d violations and %d known misses became %d and %d", lax.Violations, lax.HeldLate, strict.Violations, strict.HeldLate)
 	}
 }
+
+func TestLateOutputsBehindAnotherSourceAreToldApart(t *testing.T) {
+	var some int
+	for seed := range uint64(100) {
+		lax, strict := newStory(t, workload.Mixed, seed, 40), newStory(t, workload.Mixed, seed, 40)
+		strict.TimeHeld()
+		others, none := lax.Disturbed(0, []string{"disk"}).Late(history.RecoveryLimit)
+		recovery := strict.Measure(0, []string{"disk"})
+		all, behind := recovery.Late(history.RecoveryLimit)
+		if some += behind; none != 0 || all != others+behind || int64(behind) != lax.Summary().HeldBehind {
+			t.Errorf("seed %d: %d of %d are behind, where %d are timed anyway and %d are not", seed, behind, all, others, lax.Summary().HeldBehind)
+		}
+		strict.now = time.Second
+		for range 100 {
+			for sender := range strict.senders {
+				v := strict.send(sender, history.Saved)
+				for _, output := range strict.program.Outputs {
+					strict.deliver(output, v)
+				}
+			}
+		}
+		inTime, _ := recovery.Late(time.Second)
+		if late, lateBehind := recovery.Late(time.Second - 1); inTime != 0 || late != all || lateBehind != behind {
+			t.Errorf("seed %d: of %d outputs that took a second, %d miss that limit and %d a shorter one", seed, all, inTime, late)
+		}
+	}
+	if some == 0 {
+		t.Error("no output was behind another source")
+	}
+}

@@ -35,6 +35,9 @@ type Recovery struct {
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
+	// flowed holds how long each output took that has flowed, and behind marks those that TimeHeld alone has it wait for.
+	flowed map[*output]time.Duration
+	behind map[*output]bool
 	// held, unless nil, follows the outputs that only another source's stuck values can hold up. It has knownMiss set,
 	// so a late one is counted, and is no violation.
 	held      *Recovery
@@ -54,7 +57,8 @@ func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
 }
 
 func (c *Checker) newRecovery(now time.Duration, limited bool) *Recovery {
-	return &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, way: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
+	return &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, way: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{},
+		flowed: map[*output]time.Duration{}, behind: map[*output]bool{}}
 }
 
 func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
@@ -75,7 +79,7 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 		switch {
 		case len(routes) < len(o.oracle.Routes) || !anyInputRunsWhole(o.oracle.Routes, unplaceable):
 		case c.timesHeld && !o.stalled:
-			r.waiting[o] = 0
+			r.waiting[o], r.behind[o] = 0, true
 		case limited:
 			r.followHeld(o)
 		}
@@ -144,6 +148,22 @@ func (r *Recovery) Took() (time.Duration, bool) {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
 	return r.took, len(r.waiting) == 0
+}
+
+// Late counts the outputs that have yet to flow, or took longer than a limit, and those of them whose every route could wait
+// behind another source's stuck values.
+func (r *Recovery) Late(limit time.Duration) (all, behind int) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	for _, o := range r.checker.outputs {
+		if _, waiting := r.waiting[o]; !waiting && r.flowed[o] <= limit {
+			continue
+		}
+		if all++; r.behind[o] {
+			behind++
+		}
+	}
+	return all, behind
 }
 
 // Resumed returns the time until the last output delivered anything, old or new, and whether all have.
@@ -292,6 +312,7 @@ func (r *Recovery) delivered(l *lane, run []workload.Value, now time.Duration) {
 	if older < len(run) {
 		r.judge(l.output, now)
 		delete(r.waiting, l.output)
+		r.flowed[l.output] = now - r.since
 		r.took, r.net = now-r.since, max(r.net, now-max(r.sent[l.output], r.since))
 	}
 }
