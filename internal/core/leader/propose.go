@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -75,10 +76,7 @@ func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection)
 // addRecord is append for the entry as it stands.
 func (l *Leader) addRecord(rec []byte, w waiter) (record.Result, *record.Rejection) {
 	m := l.member
-	if l.entry.size == 0 {
-		l.speculative.Time = l.clock.BodyTime(l.speculative)
-	}
-	began := l.speculative.Time // a plan may correct it
+	began := l.present().Time // a plan may correct it
 	result, rejection := l.speculative.Apply(rec)
 	if rejection != nil {
 		return result, rejection
@@ -100,6 +98,14 @@ func (l *Leader) addRecord(rec []byte, w waiter) (record.Result, *record.Rejecti
 		l.waiters = append(l.waiters, w)
 	}
 	return result, nil
+}
+
+// present returns the speculative state, with the time that the next record would have.
+func (l *Leader) present() *ledger.Speculative {
+	if l.entry.size == 0 {
+		l.speculative.Time = l.clock.BodyTime(l.speculative)
+	}
+	return l.speculative
 }
 
 // keepStampFresh sees that the next record's time is no older than record.StampAge, which is all that runners allow for.
