@@ -17,8 +17,9 @@ import (
 const (
 	// firstSegmentSize doubles with each segment until it is Options.segmentSize.
 	firstSegmentSize = 64 << 10
-	// maxSpares is how many segments that are no longer needed wait to be recycled.
-	maxSpares = 8
+	// So many segments that are no longer needed wait to be recycled, or as many as are in use. Many logs
+	// free theirs in bursts, and each write to a new file must also sync its length and blocks.
+	fewSpares = 8
 	// bulkFrame is the mean frame size above which writing a segment twice
 	// costs more than syncing its length with each frame.
 	bulkFrame = 16 << 10
@@ -164,22 +165,23 @@ func (s *segmentFiles) extend(file vfs.File, length int64) error {
 	return err
 }
 
-// retire takes a segment that a durable frame says is no longer needed.
-func (s *segmentFiles) retire(segment uint32) {
-	info, err := s.fs.Stat(s.path(segment))
-	if err == nil && len(s.spares) < maxSpares && info.Size() > s.fullSize/2 && info.Size() <= 2*s.fullSize {
+// retire takes a segment that a durable frame says is no longer needed, while inUse others are.
+func (s *segmentFiles) retire(segment uint32, inUse int) {
+	if info, err := s.fs.Stat(s.path(segment)); err == nil && info.Size() > s.fullSize/2 && info.Size() <= 2*s.fullSize {
 		s.spares = append(s.spares, segment)
-		return
-	}
-	s.remove(segment)
-}
-
-// shed gives up the spares.
-func (s *segmentFiles) shed() {
-	for _, segment := range s.spares {
+	} else {
 		s.remove(segment)
 	}
-	s.spares = nil
+	s.shed(max(fewSpares, inUse))
+}
+
+// shed gives up all but so many spares.
+func (s *segmentFiles) shed(keep int) {
+	keep = min(keep, len(s.spares))
+	for _, segment := range s.spares[keep:] {
+		s.remove(segment)
+	}
+	s.spares = s.spares[:keep]
 }
 
 func (s *segmentFiles) remove(segment uint32) {

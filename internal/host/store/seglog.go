@@ -246,12 +246,12 @@ func (l *segmentLog) adopt(f *frame) {
 	if l.newest = f.newest; l.oldest < f.oldest {
 		l.direct.task.Aside(func() {
 			for ; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
-				l.files.retire(l.oldest)
+				l.files.retire(l.oldest, len(l.used)-1)
 			}
 		})
 	}
 	if len(l.files.spares) > 0 && l.files.fs.lastFree.Load() < tightRoom {
-		l.direct.task.Aside(l.files.shed)
+		l.direct.task.Aside(func() { l.files.shed(0) })
 	}
 	l.headFrames++
 	if *l.headUsed() += f.size(); *l.headUsed() > l.files.capacity(f.segment)/2 && l.files.next == nil {

@@ -23,10 +23,32 @@ func TestTrimFreesSegmentsWithoutFurtherWrites(t *testing.T) {
 		}
 		s.Share(1).Log.Trim(499)
 		time.Sleep(10 * time.Second)
-		if size := treeSize(opts.FS, testCurrent+"/"+logName); size > (maxSpares+3)*16<<10 {
+		if size := treeSize(opts.FS, testCurrent+"/"+logName); size > (fewSpares+3)*16<<10 {
 			t.Errorf("%d bytes remain", size)
 		}
 		wantSpan(t, s.Share(0).Log, 1, 4)
+	})
+}
+
+func TestALongLogThatIsTrimmedInBurstsWritesNoNewSegments(t *testing.T) {
+	const kept, burst = 400, 100 // entries, of which a segment takes four
+	opts := Options{FS: vfs.NewMem(), MarkerDir: t.TempDir(), segmentSize: 16 << 10}
+	synctest.Test(t, func(t *testing.T) {
+		s := mustOpen(t, testDir, opts)
+		segments := func() int { return len(filesUnder(opts.FS, testCurrent+"/"+logName)) }
+		var before int
+		for index := uint64(1); index <= kept+4*burst; index++ {
+			check(t, appendNow(s.Share(0).Log, batchOf(index, 1, 3900)))
+			if index <= kept || index%burst != 0 {
+				continue
+			}
+			if now := segments(); before != 0 && now > before+2 {
+				t.Fatalf("%d segments were made since the last trim", now-before)
+			}
+			s.Share(0).Log.Trim(index - kept)
+			time.Sleep(10 * time.Second)
+			before = segments()
+		}
 	})
 }
 

@@ -241,7 +241,7 @@ func (l *segmentLog) resume(segments []uint32, last *frame) (err error) {
 	}
 	for _, segment := range segments {
 		if segment < l.oldest {
-			l.files.retire(segment)
+			l.files.retire(segment, len(l.used))
 		}
 	}
 	return nil
