@@ -46,7 +46,7 @@ type streamClient struct {
 
 func (u *streamClient) flush() {
 	if u.leaderStream != nil {
-		u.leaderStream.Flush()
+		u.leaderStream.EndRound()
 	}
 }
 
@@ -135,6 +135,10 @@ func (m *Member) receiveFromLeader(p *peers.Peer, in *wire.Reader) {
 	for next && intact && in.More() && m.streamClient.leaderStream == to {
 		kind, number, payload := to.Next(in)
 		m.streamClient.welcomed = m.streamClient.welcomed || kind != msg.DownShelf // That may come before the opening.
+		if kind == msg.DownKeptFeed {
+			to.Keep(payload)
+			kind = msg.DownFeed
+		}
 		if kind == msg.DownChunk || kind == msg.DownFeed {
 			m.countArrived(to.ChunkBytes(payload))
 		}

@@ -227,7 +227,7 @@ func (f *feed) send(chunk record.Chunk) {
 	f.next, f.credit, f.turn = chunk.Last()+1, f.credit-len(chunk.Values), f.link.turns
 	if link := f.link; f.ahead {
 		link.fed = link.fed || !chunk.Named() // no entry waits for a blob to be fetched
-		link.travel(link.PutChunk(msg.DownFeed, link.epoch, chunk, f.id))
+		link.travel(link.PutFeed(link.epoch, f.id, chunk))
 	} else {
 		link.travel(link.PutChunk(msg.DownChunk, f.id, chunk))
 	}

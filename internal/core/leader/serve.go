@@ -77,6 +77,10 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 	case msg.UpStep:
 		link.fed = false
 		return number != 0 && link.appendStep(payload, waiter{link: link, epoch: number})
+	case msg.UpEcho:
+		return link.take(msg.UpStep, number, link.Restore(payload))
+	case msg.UpForget:
+		return link.Forget(number)
 	case msg.UpShip:
 		link.takeShipment(number, payload)
 	case msg.UpHoldings:

@@ -41,6 +41,8 @@ type Stream struct {
 	// enclosures go with out. enclosed is the end of the last item that was read, if that came so.
 	enclosures [][]byte
 	enclosed   []byte
+	// kept has the values of the chunks that a step may name, or nil for those that one has.
+	kept [][]byte
 }
 
 // New makes one end of a leader stream, which sends messages of this kind.

@@ -45,6 +45,8 @@ const (
 	UpBrokerArrived // bytes of DownBroker that have come
 	UpShelf         // a blind holder's listing; see package depot
 	UpPrepared      // the number of a DownPrepare, whose program is built or cannot be
+	UpEcho          // epoch; pieces of a step record, and between each two the position of a kept chunk whose values belong there
+	UpForget        // how many kept chunks, from the oldest on, no step will name
 )
 
 // What the leader sends down.
@@ -85,7 +87,11 @@ const (
 	DownShelf         // that listing; orders for sealed blobs
 	DownScreens       // a screen.Roster
 	DownPrepare       // a number; a program that may soon be deployed, or nothing if it was not
+	DownKeptFeed      // a DownFeed whose chunk the leader keeps until UpForget
 )
+
+// EchoSince is the first version in which a step names the values that it was fed.
+const EchoSince = 7
 
 // PrepareSince is the first version in which members build a program ahead of its deploy.
 const PrepareSince = 6

@@ -38,11 +38,9 @@ func (l runnerLink) Close(feed uint64) {
 }
 
 func (l runnerLink) Step(step *record.Step) int {
-	record := step.Append(wire.Grow(wire.Borrow(), step.Size()))
-	defer wire.GiveBack(record)
-	l.leaderStream.Put(msg.UpStep, step.Epoch, record)
-	l.steps.add(len(record), l.member.Now)
-	return len(record)
+	size := l.leaderStream.PutStep(step)
+	l.steps.add(size, l.member.Now)
+	return size
 }
 
 func (l runnerLink) Read(c int, key string, floor uint64) ([]byte, bool) {
