@@ -118,7 +118,7 @@ func deployWhileFetching(t *testing.T) (leader, off, back *Device) {
 		}
 		leader.Send("rooms", values...)
 	})
-	leader.Deploy(program + `output "also" { from = shown }`)
+	leader.Do("deploy", Write(t, "2.hcl", program+`output "also" { from = shown }`), "--discard", "also")
 	leader.Send("in", `"after"`)
 	return leader, off, back
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
@@ -214,4 +215,27 @@ func TestADeployLetsTheOldProgramFinishOrAsks(t *testing.T) {
 	Expect(t, 0, "Deployed", "", "deploy", rewired, "--dir", dir)
 	Expect(t, 0, "saved", `"late"`, "send", "door", "--dir", dir)
 	Values(t, dir, "alarm", `"late"`)
+}
+
+// Nothing is saved while the timer falls due, so only the leader's clock tells. See journal/bugs/new-gate-arms-the-past.md.
+func TestADeployAsksBeforeANewReaderGetsWhatWasDueEarlier(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	const source = `input "in" { type = int }; delay "slow" {; from = in; for = "2s"; needs = ["display"];}; output "diary" { from = slow };`
+	d := NewDevice(t, "pi").Found("storage,display")
+	d.Deploy(strings.ReplaceAll(source, ";", "\n"))
+	d.Send("in", "1")
+	Eventually(t, "the delay to have the value", func() bool { return d.Traffic().Components["slow"].In == 1 })
+	d.Do("offer", "--drop", "display")
+	if d.Traffic().Components["slow"].Out > 0 {
+		t.Skip("the machine is so slow that the timer has fired")
+	}
+	time.Sleep(3 * time.Second)
+	summed := Write(t, "2.hcl", strings.ReplaceAll(source+`fold "sum" {; from = slow; start = 0; next = state + value;}; output "out" { from = sum }`, ";", "\n"))
+	Expect(t, 1, "earlier values that are still on their way", "", "deploy", summed, "--dir", d.Dir)
+	d.Do("offer", "--add", "display")
+	Values(t, d.Dir, "diary", "1")
+	d.Do("deploy", summed)
+	d.Send("in", "10")
+	Values(t, d.Dir, "out", "10")
 }

@@ -17,7 +17,24 @@
 
 **Test.** `TestADeployAsksBeforeANewConnectionBringsEarlierValuesToALaterSetting` failed before.
 
-## Still open
+## Any new reader
 
-Any other new reader behind waiting values starts from the present value that its source has so far, and then gets the backlog's results. A new `fold` so adds up values from before the deploy, which it would not have seen had none waited. Nothing asks.
-`TestANewReaderGetsNoValueFromBeforeItsDeploy` is marked as expected to fail.
+That fix left every other new reader. A new `fold` behind a sleeping `map` added up values from before its deploy, and a new effect acted on them, with no question.
+
+**Fix.** The deploy now waits, and otherwise asks, wherever a new connection brings such values to something that keeps, shows or acts on them (`preview.inheriting`, which replaces `misjudging`). It names the first such block.
+Overdue timers and messages that the broker has queued count as waiting values. A `by` that is only filled does not ask, and nor does a connection that merely changes its type or moves to a twin.
+
+So we took the option that had lost above. "Nearly every edit" was too dark: only an edit that adds a connection behind the very values that wait asks.
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| Skip those values on the new connection | A `filter` that is put between two blocks makes a new connection too, and the waiting values would be lost to what follows it. A variable's update must not be skipped either. |
+| Ask only for state and effects | An output's reader acts on what it gets. |
+| Ask only about values from before the request began | Paths that never empty would pass, but two new readers could then disagree on when the deploy was. |
+
+**What we first missed.** On a real host the timer's case did not ask. The check went by the time of the last record, and a Body whose only timer has no host writes none. It now has the leader's present time, which also serves the older check for overdue timers at a join.
+
+**Cost.** During an outage more deploys ask, and on [paths that never empty](deploy-asks-on-paths-that-never-empty.md) one that adds a reader always does. An owner who confirms gets the old behaviour.
+Seven tests of twins and keys had expected no question for a new gate, panel or sum that got waiting values. They now expect it for that block, and still none for the kept ones.
+
+**Tests.** `TestANewReaderGetsNoValueFromBeforeItsDeploy` was marked to fail. `TestADeployAsksBeforeANewReaderGetsWhatWasDueEarlier` failed without the present time. `TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew` guards the other side.

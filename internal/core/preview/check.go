@@ -21,14 +21,14 @@ func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, offers [][]string
 	if k == nil {
 		return record.Result{}, nil
 	}
-	changes := queued.note(&t.Metadata, noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers), k)
+	changes := queued.note(&t.Metadata, noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers, queued), k)
 	return record.Result{Changes: changes}, judge.Unconfirmed(changes, deploy)
 }
 
 // CheckPreview adds to a program's changes what CheckDeploy would ask about.
 func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, offers [][]string, queued Queued) []record.Change {
 	if k := carryToCheck(t, &record.Deploy{Program: program}, queued); k != nil {
-		return queued.note(&t.Metadata, noteUpsets(t, changes, k, offers), k)
+		return queued.note(&t.Metadata, noteUpsets(t, changes, k, offers, queued), k)
 	}
 	return changes
 }
@@ -36,7 +36,8 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
 	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
-		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) && !anyHoldsActions(&t.Metadata) &&
+		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !anyIsOverdue(&t.Metadata) &&
+			!deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) && !anyHoldsActions(&t.Metadata) &&
 			!slices.ContainsFunc(t.Graph.Components, hasPresentValue) &&
 			!slices.ContainsFunc(t.Graph.Components, isHistory) && !widensState(deploy.Program) && !mayLeaveBehind(&t.Metadata, deploy.Program) {
 		return nil
@@ -56,12 +57,12 @@ func carryFor(b *judge.Metadata, deploy *record.Deploy) *judge.Carry {
 	return b.CarryTo(g, b.EditOf(deploy.Program))
 }
 
-func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, offers [][]string) []record.Change {
+func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, offers [][]string, queued Queued) []record.Change {
 	unprimed := t.Saved().Unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
 	plan, unserved := t.ChangeFor(k, nil).Preview()
 	listed := changeList{changes: changes}
-	upset, needs := unfinished(t, k, plan, unprimed), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
+	upset, needs := unfinished(t, k, plan, unprimed, queued), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
 	for c := range k.Graph.Components {
 		if len(upset[c]) > 0 {
 			change := listed.of(k.Graph.Components[c].Name)

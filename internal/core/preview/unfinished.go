@@ -14,7 +14,7 @@ import (
 // finish them, or asks. See journal/bugs/deploy-joins-backlog.md.
 
 // unfinished says, by new position, what a deploy would upset if it came now.
-func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.Plan) map[int][]string {
+func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.Plan, queued Queued) map[int][]string {
 	upset := map[int][]string{}
 	note := func(components []int, what string) {
 		for _, c := range components {
@@ -24,7 +24,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	behind := behindAfter(&t.Metadata, k)
 	note(unordered(t, k), "the order of values that wait on paths which meet there")
 	note(rewired(&t.Metadata, k, behind), "the latest value that those which wait for it should be judged by")
-	note(misjudging(k, behind), "the meaning of earlier values that are still on their way to it, which it would judge by what is so now")
+	note(inheriting(&t.Metadata, k, queued), "the meaning of earlier values that are still on their way to it, which it would take as new and judge by what is so now")
 	note(switched(&t.Metadata, k), "its place among the values that wait in front of a join")
 	note(overwritten(t, k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
 	if overqueued := t.Overqueued(k, plan); k.Edit.InTurn {
@@ -166,34 +166,6 @@ func rewired(b *judge.Metadata, k *judge.Carry, behind []bool) (components []int
 				components = append(components, c)
 				break
 			}
-		}
-	}
-	return components
-}
-
-// misjudging lists the components that a new connection brings values from before the deploy, while a slot may hold a later one.
-// See journal/bugs/new-gate-arms-the-past.md.
-func misjudging(k *judge.Carry, behind []bool) (components []int) {
-	g := k.Graph
-	// By component: whether such values come through it, whether it is kept or follows one that is, and whether it judges them so.
-	late, known, judges := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
-	for c := range g.Components {
-		component := &g.Components[c]
-		known[c] = k.Components[c] != graph.None || slices.ContainsFunc(component.From, func(link shape.Link) bool { return known[link.Component] })
-		carriers := map[int]bool{}
-		for input, link := range component.From {
-			from, isNew := link.Component, k.Edges[g.Nodes[c].In+input] == graph.None
-			if (late[from] || isNew && behind[from]) && (component.Slot(input) == "" || component.Presents) {
-				late[c], carriers[input] = true, true
-			}
-		}
-		for input, link := range component.From {
-			others := len(carriers) > 1 || late[c] && !carriers[input]
-			judges[c] = judges[c] || others && component.Slot(input) != "" && known[link.Component]
-		}
-		// The owner knows a pairer by the block that it serves.
-		if pairer, paired := shape.Pairer(g.Components, c); (judges[c] || paired && judges[pairer]) && len(component.Variables()) == 0 {
-			components = append(components, c)
 		}
 	}
 	return components

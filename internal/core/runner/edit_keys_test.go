@@ -5,9 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/core/preview"
-	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // journal/bugs/keyed-presents-busy.md
@@ -27,17 +24,17 @@ func TestANewSumCountsOnceAKeyThatIsQueuedFarBack(t *testing.T) {
 			o.tell("in", slices.Repeat([]string{fmt.Sprintf(`{"room":%q,"n":0}`, strings.Repeat("h", c.bytes))}, c.behind-1)...)
 			o.tell("in", `{"room":"cellar","n":10}`)
 			o.asks(rooms+`input "unrelated" { type = int }`, "")
-			_, refusal := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(summed, false)}, nil, nil)
-			want := "1 11"
-			if refusal != nil {
+			said, _ := o.said(summed, false)
+			want, waits := "1 11", strings.Contains(said, "only the keys among its many waiting values")
+			if waits {
 				want = "11" // a new sum gives only its total of the present values
 				o.sleep("")
 				o.asks(summed, "")
 			}
 			o.put(summed)
 			o.sleep("")
-			if o.shows("out", want); (refusal != nil) != c.waits {
-				t.Errorf("the first try gave %v", refusal)
+			if o.shows("out", want); waits != c.waits {
+				t.Errorf("the first try said %s", said)
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // asks checks which components the leader would have the owner confirm, among members with these offers.
@@ -60,7 +59,9 @@ func TestADeployDoesNotAskAboutValuesWhoseOrderItKeeps(t *testing.T) {
 		o.without(away...)
 		o.tell("in", "1", "2", "3", "4")
 		o.tell("x", "9")
-		o.asks(forked+other+`output "out" { from = `+from+` }; output "more" { from = off }`, "")
+		if said, _ := o.said(forked+other+`output "out" { from = `+from+` }; output "more" { from = off }`, false); strings.Contains(said, "the order of values") {
+			t.Errorf("for %s it says %s", from, said)
+		}
 	}
 }
 
@@ -234,18 +235,55 @@ func TestADeployAsksBeforeANewConnectionBringsEarlierValuesToALaterSetting(t *te
 // See journal/bugs/new-gate-arms-the-past.md.
 func TestANewReaderGetsNoValueFromBeforeItsDeploy(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "the new fold gave") {
-		return
+	const base = `input "in" { type = int }; input "side" { type = int }; input "other" { type = int }; map "far" {; from = in; to = value;};
+		delay "slow" {; from = far; for = "1s";}; output "diary" { from = slow };`
+	const sum = `fold "sum" {; from = %s; start = 0; next = state + value;}; output "out" { from = sum };`
+	for name, c := range map[string]struct{ asleep, before, after, asked string }{
+		"a fold":             {"far", "", fmt.Sprintf(sum, "far"), "sum"},
+		"an output":          {"far", "", `output "out" { from = far }`, "out"},
+		"behind a new block": {"far", "", `map "same" {; from = far; to = value;};` + fmt.Sprintf(sum, "same"), "sum"},
+		"a kept fold":        {"far", fmt.Sprintf(sum, "side"), fmt.Sprintf(sum, "[side, far]"), "sum"},
+		"behind an input":    {"in", "", fmt.Sprintf(sum, "in"), "sum"},
+		"behind late timers": {"slow", "", fmt.Sprintf(sum, "slow"), "sum"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t, base+c.before)
+			if c.asleep != "slow" {
+				o.sleep(c.asleep)
+			}
+			o.tell("in", "1", "2")
+			o.sleep(c.asleep)
+			o.live(o.now + int64(time.Minute))
+			o.tell("other", "0") // so that the log knows the time
+			o.asks(base+c.after, c.asked)
+			o.sleep("")
+			o.live(o.now + int64(time.Minute))
+			o.asks(base+c.after, "")
+			o.put(base + c.after)
+			o.tellLater("in", "10")
+			o.live(o.now + int64(time.Minute))
+			o.shows("out", "10")
+		})
 	}
-	const base = `input "in" { type = int }; map "far" {; from = in; to = value;}; output "diary" { from = far };`
-	o := newOwner(t, base)
-	o.sleep("far")
-	o.tellLater("in", "1", "2")
-	if o.confirm(base + `fold "sum" {; from = far; start = 0; next = state + value;}; output "out" { from = sum }`) {
-		return
+}
+
+func TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew(t *testing.T) {
+	t.Parallel()
+	const base = `input "in" { type = int }; input "door" { type = int }; variable "unit" { start = 1 }; map "far" {; from = in; to = value;};`
+	text := func(to string) string {
+		return `map "text" {; from = far; to = ` + to + `;}; output "out" { from = text };`
 	}
-	o.tellLater("in", "10")
-	if o.sleep(""); o.printed("out") != "10" {
-		t.Errorf("the new fold gave %s, and 10 where no value waited", o.printed("out"))
+	const gate = `map "armed" {; from = far; to = value > 0;}; gate "g" {; from = door; by = armed;}; output "alarm" { from = g };`
+	for _, edit := range [][2]string{
+		{text("value"), text("value") + `output "early" { from = in }`},
+		{text("value"), text("value") + gate},
+		{text("value"), text(`"${value}"`)},
+		{text("value"), text("value * unit")},
+		{text("value") + gate, text("value") + gate + `output "siren" { from = g }`},
+	} {
+		o := newOwner(t, base+edit[0])
+		o.sleep("far")
+		o.tellLater("in", "1")
+		o.asks(base+edit[1], "")
 	}
 }

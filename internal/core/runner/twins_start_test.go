@@ -24,6 +24,14 @@ func eachTwinMaker(t *testing.T, test func(t *testing.T, readers, more string)) 
 	}
 }
 
+// newReader names the block of an addition that would get the values which wait. A deploy asks about that, and not about the chime.
+func newReader(more string) string {
+	if more == doorPanel {
+		return "panel"
+	}
+	return "breach"
+}
+
 func withWindow(source string) string {
 	return strings.Replace(source, "[front, back]", "[front, back, window]", 1)
 }
@@ -35,7 +43,7 @@ func TestANewTwinTakesWhatWaitsForItsJoin(t *testing.T) {
 		o.tellLater("back", "1")
 		o.without("chime", "doors")
 		o.tellLater("front", "2", "3")
-		o.asks(plainDoors+readers+more, "")
+		o.asks(plainDoors+readers+more, newReader(more))
 		o.put(plainDoors + readers + more)
 		o.restart()
 		o.without()
@@ -86,7 +94,7 @@ func TestANewTwinTakesWhatWaitsBehindAnotherJoin(t *testing.T) {
 		o.tellLater("back", "2")
 		o.without("chime", "text", "doors")
 		o.tellLater("front", "3")
-		o.asks(next, "")
+		o.asks(next, newReader(more))
 		o.put(next)
 		o.without()
 		o.shows("chime", "1 2 3")
@@ -99,7 +107,7 @@ func TestADeployAsksIfBothSidesOfANewTwinNeedWhatWaitsBehindAnotherJoin(t *testi
 	o := newOwner(t, source)
 	o.without("text")
 	o.tellLater("back", "1")
-	o.asks(source+strings.Replace(doorAlarm, "doors", "count", 1), "chime")
+	o.asks(source+strings.Replace(doorAlarm, "doors", "count", 1), "breach chime")
 }
 
 func TestANewTwinIsOwedAPresentValueFromAStreamThatItTakesOver(t *testing.T) {

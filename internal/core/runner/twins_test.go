@@ -46,7 +46,7 @@ func TestATwinComesAtOnceButGoesOnlyWhenLevelWithItsJoin(t *testing.T) {
 	o := newOwner(t, without)
 	o.sleep("doors")
 	o.tellLater("back", "1")
-	o.asks(with, "")
+	o.asks(with, "breach")
 	o.put(with)
 	o.sleep("")
 
@@ -164,7 +164,7 @@ func TestAStreamGoesToANewTwinThoughTheJoinHasNotTakenAll(t *testing.T) {
 	o.tellLater("back", "1")
 	o.without("chime", "doors")
 	o.tellLater("back", "2")
-	o.asks(twoDoors+doorChime+doorAlarm, "")
+	o.asks(twoDoors+doorChime+doorAlarm, "breach")
 	o.put(twoDoors + doorChime + doorAlarm)
 	o.without()
 	o.shows("chime", "1 2")
@@ -173,19 +173,19 @@ func TestAStreamGoesToANewTwinThoughTheJoinHasNotTakenAll(t *testing.T) {
 
 // See journal/bugs/twins-lose-values.md.
 func TestAddingAGateKeepsWhatWaitsForReadersThatPartWays(t *testing.T) {
-	if known.Bug(t, `it asks about "chime"`) {
+	if known.Bug(t, `it asks about "chime breach"`) {
 		return
 	}
 	const counted = twoDoors + doorChime + `fold "count" {; from = doors; start = 0; next = state + 1;};`
 	o := newOwner(t, counted)
 	o.without("chime", "count")
 	o.tellLater("back", "1")
-	o.asks(counted+strings.Replace(doorAlarm, "doors", "count", 1), "")
+	o.asks(counted+strings.Replace(doorAlarm, "doors", "count", 1), "breach")
 }
 
 // See journal/bugs/new-twin-starts-empty.md.
 func TestAddingAGateKeepsWhatWaitsBetweenTwoComponentsThatGetTwins(t *testing.T) {
-	if known.Bug(t, `it asks about "chime"`) {
+	if known.Bug(t, `it asks about "breach chime"`) {
 		return
 	}
 	const source = plainDoors + `map "text" {; from = doors; to = value;}; output "chime" { from = text };
@@ -193,7 +193,7 @@ func TestAddingAGateKeepsWhatWaitsBetweenTwoComponentsThatGetTwins(t *testing.T)
 	o := newOwner(t, source)
 	o.without("text")
 	o.tellLater("back", "1")
-	o.asks(source+strings.Replace(doorAlarm, "doors", "count", 1), "")
+	o.asks(source+strings.Replace(doorAlarm, "doors", "count", 1), "breach")
 }
 
 func TestASirenDoesNotWaitWithAGateThatSharesAState(t *testing.T) {
