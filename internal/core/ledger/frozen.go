@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -49,11 +48,7 @@ func (f *Frozen) index() {
 
 func (f *Frozen) indexRuns(runs [][]byte) {
 	f.latest = map[string][]byte{}
-	for _, writes := range runs {
-		for key, value := range record.EachWrite(writes) {
-			f.latest[wire.View(key)] = value
-		}
-	}
+	new(sifter).index(f.latest, runs)
 	for key, value := range f.latest {
 		if len(value) > 0 {
 			f.present = append(f.present, key)

@@ -95,6 +95,7 @@ func (o *overlay) indexSome(bytes int) bool {
 	if o.unindexed == 0 {
 		return false
 	}
+	runs := map[uint64][][]byte{}
 	for bytes > 0 && o.unindexed > 0 {
 		if o.at == len(o.blocks[o.block]) {
 			o.block, o.at = o.block+1, 0
@@ -102,9 +103,13 @@ func (o *overlay) indexSome(bytes int) bool {
 		r := wire.NewReader(o.blocks[o.block][o.at:])
 		number, writes := r.Uint(), r.Bytes()
 		if o.at = len(o.blocks[o.block]) - len(r.Rest()); folderOf(number).takesSteps() { // write has indexed the others
-			o.latest.index(number, writes)
+			runs[number] = append(runs[number], writes)
 			bytes, o.unindexed = bytes-len(writes), o.unindexed-len(writes)
 		}
+	}
+	var sifter sifter
+	for number, own := range runs {
+		sifter.index(o.latest.of(number), own)
 	}
 	return true
 }
@@ -140,11 +145,16 @@ func (o *overlay) keysOf(number uint64, runs [][]byte) map[string][]byte {
 	if o.unindexed == 0 {
 		return o.latest[number]
 	}
-	var again changedKeys
-	for _, writes := range runs {
-		again.index(number, writes)
+	if !folderOf(number).takesSteps() {
+		var again changedKeys
+		for _, writes := range runs {
+			again.index(number, writes)
+		}
+		return again[number]
 	}
-	return again[number]
+	keys := map[string][]byte{}
+	new(sifter).index(keys, runs)
+	return keys
 }
 
 // all returns every folder's keys, which must not be modified. It changes nothing in o.

@@ -27,6 +27,19 @@ func KeyWord(key string) uint64 {
 	return 0
 }
 
+// FirstPair splits off two fields, as Reader.Pair does, and gives the KeyWord of the first. It takes only the usual pair,
+// and then no branch depends on the lengths. Otherwise end is 0. The value starts at middle, and the key lies between the two lengths.
+func FirstPair(pairs []byte) (word uint64, middle, end int) {
+	if len(pairs) < WordBytes+2 || pairs[0] > WordBytes {
+		return 0, 0, 0
+	}
+	middle = 2 + int(pairs[0])
+	if end = middle + int(pairs[middle-1]); end > min(len(pairs), middle+0x7f) {
+		return 0, 0, 0
+	}
+	return binary.LittleEndian.Uint64(pairs[1:]) & (1<<(8*pairs[0]) - 1), middle, end
+}
+
 // HashWord spreads KeyWords over an index. It differs from one process to the next.
 func HashWord(word uint64) uint32 {
 	const odd = 0x9e3779b97f4a7c15

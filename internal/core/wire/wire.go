@@ -49,6 +49,20 @@ func Each(packed []byte) iter.Seq[[]byte] {
 	}
 }
 
+// Cut splits off the first field of packed, as Reader.Bytes does.
+func Cut(packed []byte) (field, rest []byte) {
+	if end := 1 + int(packed[0]); end <= min(len(packed), 0x80) {
+		return packed[1:end:end], packed[end:]
+	}
+	return cutLong(packed)
+}
+
+func cutLong(packed []byte) (field, rest []byte) {
+	r := NewReader(packed)
+	field = r.Bytes()
+	return field, r.Rest()
+}
+
 // Skip returns packed without its first n fields.
 func Skip(packed []byte, n int) []byte {
 	short, rest := SkipShort(packed, n)
