@@ -50,8 +50,8 @@ func (m *Member) pollElection() {
 	m.advance()
 }
 
-// prepareReads indexes state for the runner that would read it at once after a loss. A host with time to spare does
-// that in rounds that it has anyway. Any other leaves it to the election's waits: a round that has something to say must not be held up.
+// prepareReads indexes state for the runner that would read it at once after a loss. A host with few Bodies does
+// that in rounds that it has anyway. One with many leaves it to the election's waits: a round that has something to say must not be held up.
 func (m *Member) prepareReads(spoke bool) {
 	switch saved := m.local.Saved(); {
 	case saved == nil || saved.Remote():
@@ -61,7 +61,7 @@ func (m *Member) prepareReads(spoke bool) {
 		} else if m.leader != nil {
 			saved.Tidy() // as its first reader would
 		}
-	case !m.local.Condition.Crowded:
+	case !m.local.Condition.Shared:
 		saved.PrepareReadsAtLeisure(m.local.Now)
 	}
 }
