@@ -104,7 +104,9 @@ func (w *wave) fetchKeys(count uint64) {
 		if w.fetched = w.done + int(min(count, keytable.KeysAhead)); l.field != field {
 			field, found = l.field, 0
 			for ahead := w.from; uint64(found) < min(count, keytable.KeysAhead); found++ {
-				hashes[found] = keytable.HashOf(w.layout.Text(field, ahead.next().row))
+				row, _ := ahead.peek()
+				hashes[found] = keytable.HashOf(w.layout.Text(field, row))
+				ahead.skip()
 			}
 		}
 		l.unit.FetchCells(hashes[:found])

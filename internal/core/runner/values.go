@@ -45,17 +45,16 @@ type items struct {
 	made        []item
 }
 
-func (it *items) peek() item {
+// peek gives the next value's row and size. If it has no row, it is the first of made.
+func (it *items) peek() (row []byte, size int) {
 	for len(it.rows) == 0 && len(it.chunks) > 0 {
 		it.rows, it.chunks = it.chunks[0].Values, it.chunks[1:]
 	}
 	if len(it.rows) == 0 {
-		return it.made[0]
+		return nil, it.made[0].size
 	}
-	rows := wire.NewReader(it.rows)
-	row := rows.Bytes()
-	it.after = rows.Rest()
-	return item{row: row, size: len(row)}
+	row, it.after = wire.Cut(it.rows)
+	return row, len(row)
 }
 
 // skip passes the value that peek gave.
@@ -68,7 +67,10 @@ func (it *items) skip() {
 }
 
 func (it *items) next() item {
-	next := it.peek()
+	var next item
+	if next.row, next.size = it.peek(); next.row == nil {
+		next = it.made[0]
+	}
 	it.skip()
 	return next
 }

@@ -191,13 +191,13 @@ func (w *wave) takeRun(count, share int) {
 		if w.done >= w.fetched && count > w.done+1 {
 			w.fetchKeys(uint64(count - w.done))
 		}
-		next := w.from.peek()
-		if w.refused, m.Spent, m.Trail = true, 0, m.Trail[:0]; next.size > w.small {
+		row, size := w.from.peek()
+		if w.refused, m.Spent, m.Trail = true, 0, m.Trail[:0]; size > w.small {
 			return
 		}
-		if next.row == nil {
-			m.Set(&w.value, next.value)
-		} else if !m.DecodeRow(w.layout, next.row) {
+		if row == nil {
+			m.Set(&w.value, w.from.made[0].value)
+		} else if !m.DecodeRow(w.layout, row) {
 			return
 		}
 		for pc, request := m.Run(0); request != vm.Done; pc, request = m.Run(pc) {
@@ -205,15 +205,15 @@ func (w *wave) takeRun(count, share int) {
 				return
 			}
 		}
-		if next.size > w.tiny && !w.fits() || w.rivals != nil && m.PassedTwo(w.rivals) {
+		if size > w.tiny && !w.fits() || w.rivals != nil && m.PassedTwo(w.rivals) {
 			return
 		}
 		w.refused = false
 		for _, site := range m.Trail {
-			w.commit(&w.sites[site], next.row)
+			w.commit(&w.sites[site], row)
 		}
 		w.from.skip()
-		w.bytes, w.work = w.bytes+next.size+1, w.work+steps+int(m.Spent)+next.size/vm.BytesPerStep
+		w.bytes, w.work = w.bytes+size+1, w.work+steps+int(m.Spent)+size/vm.BytesPerStep
 	}
 }
 
