@@ -162,8 +162,13 @@ func (s *Sender) SendJSON(text []byte) uint64 {
 // Queue is Send for many values, and returns the number of the first. They leave with the client's
 // next Dispatch, or after a tenth of a second without one.
 func Queue[T any](s *Sender, values []T) uint64 {
+	var bound value.Bound[T]
+	var boundTo *value.Type
 	encode := func(typ *value.Type, dst []byte, i int) ([]byte, error) {
-		return value.Bind[T](typ).From(dst, &values[i])
+		if typ != boundTo {
+			bound, boundTo = value.Bind[T](typ), typ
+		}
+		return bound.From(dst, &values[i])
 	}
 	return s.send(len(values), false, encode, func(i int) ([]byte, error) { return json.Marshal(values[i]) })
 }
