@@ -136,9 +136,10 @@ func (b *Burst) Send(t *Traffic) time.Duration {
 	for _, input := range b.inputs {
 		f, due := t.feeds[input], b.due[input]
 		first := f.sender.Sending(due...)
-		b.values, b.deliveries = b.values[:0], b.deliveries[:0]
+		b.values, b.deliveries = slices.Grow(b.values[:0], len(due))[:len(due)], b.deliveries[:0]
+		f.sender.Values(b.values, first)
 		for n := first; n < first+int64(len(due)); n++ {
-			b.values, b.deliveries = append(b.values, f.sender.Value(n)), append(b.deliveries, f.sender.Reach(n))
+			b.deliveries = append(b.deliveries, f.sender.Reach(n))
 		}
 		t.tally.Sent(due, b.deliveries, now)
 		f.send(b.values)

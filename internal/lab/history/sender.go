@@ -127,6 +127,14 @@ func (s *Sender) Sending(times ...time.Duration) (first int64) {
 // Value returns the sender's value number n.
 func (s *Sender) Value(n int64) workload.Value { return s.checker.program.Value(s.input, s.ID, n) }
 
+// Values makes a list what Value returns for each number from first on.
+func (s *Sender) Values(values []workload.Value, first int64) {
+	for i := range values {
+		values[i].N = first + int64(i)
+	}
+	s.checker.program.Fill(values, s.input, s.ID)
+}
+
 // Reach counts the deliveries that value n leads to if it is saved.
 func (s *Sender) Reach(n int64) int {
 	count := s.whole
