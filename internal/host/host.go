@@ -85,8 +85,8 @@ type Host struct {
 	workers   []*worker
 	pulse     pulse
 	sightings chan whereabouts
-	// busy counts the Bodies that have much to do.
-	busy   atomic.Int64
+	// census counts the Bodies that have much to do.
+	census schedule.Bodies
 	budget budget
 	waves  struct {
 		sync.Mutex

@@ -38,7 +38,7 @@ type worker struct {
 }
 
 func newWorker(h *Host) *worker {
-	w := &worker{host: h, armed: schedule.Never, scheduler: schedule.New(&h.busy)}
+	w := &worker{host: h, armed: schedule.Never, scheduler: schedule.New(&h.census)}
 	w.job = h.loop.NewJob(w.round, w.sends.Flush)
 	return w
 }
@@ -54,7 +54,7 @@ func (h *Host) WaveGap() (gap, hold time.Duration) {
 	h.waves.Lock()
 	defer h.waves.Unlock()
 	at := now()
-	return h.waves.Gap(at, h.loop.Worked()), h.waves.Hold(at, h.busy.Load())
+	return h.waves.Gap(at, h.loop.Worked()), h.waves.Hold(at, &h.census)
 }
 
 // WaveAnswered takes how much longer a client's wave took than the quickest.
@@ -72,7 +72,7 @@ func (h *Host) crowded(hunger lag.Hunger) (shared, crowded bool) {
 	if hunger >= lag.Starving {
 		h.waves.StayShared(at)
 	}
-	hold := h.waves.Hold(at, h.busy.Load())
+	hold := h.waves.Hold(at, &h.census)
 	return h.waves.Shared(at), hold > 0 || hunger != lag.Fed && h.waves.Shared(at)
 }
 

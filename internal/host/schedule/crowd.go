@@ -35,9 +35,10 @@ func (c *Crowd) Answered(queued time.Duration) {
 	}
 }
 
-// Hold takes the time, and how many Bodies are busy on the host. It returns the present hold, or 0.
-func (c *Crowd) Hold(at time.Duration, busy int64) time.Duration {
-	if period(busy) >= minPeriod {
+// Hold takes the time, and the host's count of Bodies. It returns the present hold, or 0.
+func (c *Crowd) Hold(at time.Duration, bodies *Bodies) time.Duration {
+	// The longer waves queue, the fewer turns each Body gets, so those on the fullest hosts are not busy.
+	if queues := c.hold > 0 || 2*c.late > c.waves; many(bodies.Busy.Load()) || queues && many(bodies.Active.Load()) {
 		c.sharedUntil = at + sharedTime
 	}
 	if at-c.began < longestHold {
@@ -56,6 +57,8 @@ func (c *Crowd) Hold(at time.Duration, busy int64) time.Duration {
 	c.began, c.waves, c.late, c.early = at, 0, 0, 0
 	return c.hold
 }
+
+func many(bodies int64) bool { return period(bodies) >= minPeriod }
 
 // Longest reports whether the hold can grow no further.
 func (c *Crowd) Longest() bool { return c.hold == longestHold }

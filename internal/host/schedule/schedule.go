@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -49,8 +48,8 @@ type Task struct {
 	due      time.Duration
 	position int
 	// quota is the bytes of messages that its next turn may take.
-	quota    int
-	activity activity
+	quota        int
+	busy, active activity
 	account
 }
 
@@ -73,8 +72,8 @@ type Scheduler struct {
 	budget budget
 }
 
-// New makes a Scheduler. Those of one host share busy, which counts its busy Bodies.
-func New(busy *atomic.Int64) *Scheduler { return &Scheduler{pacer: pacer{busy: busy}} }
+// New makes a Scheduler. Those of one host share its count of Bodies.
+func New(bodies *Bodies) *Scheduler { return &Scheduler{pacer: pacer{bodies: bodies}} }
 
 // Add queues an event, and reports whether an idle loop must wake for it.
 func (s *Scheduler) Add(t *Task, e Event) bool {
@@ -161,7 +160,7 @@ func (s *Scheduler) Next(at time.Duration) *Task {
 			}
 			t.quota /= 4
 		}
-		s.pacer.count(&t.activity, s.began)
+		s.pacer.count(t, s.began)
 		return t
 	}
 	return nil

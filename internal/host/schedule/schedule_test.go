@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -69,7 +68,7 @@ func TestABodyWithMuchToDoIsNotStarvedByManyWithLittle(t *testing.T) {
 
 func TestASliceIsShortButWorthATurn(t *testing.T) {
 	for empty, want := range map[time.Duration]time.Duration{20 * time.Microsecond: 2 * time.Millisecond, time.Millisecond: 5 * time.Millisecond} {
-		s, task := New(new(atomic.Int64)), new(Task)
+		s, task := New(new(Bodies)), new(Task)
 		s.Charge(task, 0, time.Microsecond) // it was skipped
 		for _, took := range []time.Duration{50 * empty, empty, 100 * empty} {
 			s.Take(task, nil)
@@ -97,7 +96,7 @@ func round(s *Scheduler, at time.Duration) (turns []*Task) {
 
 func TestARestingBodyHasItsTurnAfterwardsOrWhenItEnds(t *testing.T) {
 	const at, rest = time.Hour, 50 * time.Millisecond
-	s := New(new(atomic.Int64))
+	s := New(new(Bodies))
 	s.budget = budget{worked: &account{}, workedAt: at}
 	resting, ending := new(Task), new(Task)
 	for _, task := range []*Task{resting, ending} {
@@ -118,7 +117,7 @@ func TestARestingBodyHasItsTurnAfterwardsOrWhenItEnds(t *testing.T) {
 
 func TestThoseThatALongRoundPassesOverGoFirstInTheNext(t *testing.T) {
 	const at, ended = time.Hour, time.Hour + 2*roundTime
-	s, hog, passed := New(new(atomic.Int64)), new(Task), new(Task)
+	s, hog, passed := New(new(Bodies)), new(Task), new(Task)
 	for range eventsPerTurn + 1 {
 		s.Add(hog, Event{})
 	}

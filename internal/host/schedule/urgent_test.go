@@ -1,14 +1,13 @@
 package schedule
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 )
 
 func TestAnUrgentEventIsServedFirstButNeverAheadOfABarrier(t *testing.T) {
 	const at = time.Hour
-	s, starved, other := New(new(atomic.Int64)), new(Task), new(Task)
+	s, starved, other := New(new(Bodies)), new(Task), new(Task)
 	s.budget = budget{worked: &account{}, workedAt: at}
 	starved.SetNeed(false, true)
 	starved.used, starved.era, starved.restUntil = time.Second, at/halfLife, at+time.Second

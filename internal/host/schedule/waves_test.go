@@ -48,7 +48,7 @@ func TestOnlyAHostWhoseManyBodiesQueueHoldsValues(t *testing.T) {
 			for _, queued := range step.queued {
 				c.Answered(queued)
 			}
-			hold = c.Hold(at, step.busy)
+			hold = c.Hold(at, counted(step.busy, step.busy))
 		}
 		if hold != step.want {
 			t.Fatalf("step %d ends with a hold of %v, not %v", i, hold, step.want)
@@ -56,13 +56,47 @@ func TestOnlyAHostWhoseManyBodiesQueueHoldsValues(t *testing.T) {
 	}
 }
 
+func counted(busy, active int64) *Bodies {
+	bodies := new(Bodies)
+	bodies.Busy.Store(busy)
+	bodies.Active.Store(active)
+	return bodies
+}
+
+// The host gets a core four times a second, so no Body ever has enough turns to be busy.
+func TestAHostWithTooFewTurnsForItsBodiesKnowsThatItIsCrowded(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		bodies       int
+		queued, want time.Duration
+	}{{20, 900 * ms, longestHold}, {20, ms, 0}, {2, 900 * ms, 0}} {
+		var crowd Crowd
+		var bodies Bodies
+		var hold time.Duration
+		s, tasks, at := New(&bodies), make([]Task, c.bodies), time.Duration(0)
+		for ; at < 20*time.Second; at += 250 * ms {
+			for i := range tasks {
+				s.Wake(&tasks[i])
+			}
+			for s.Gather(at); s.Next(at) != nil; {
+				crowd.Answered(c.queued)
+			}
+			s.End()
+			hold = crowd.Hold(at, &bodies)
+		}
+		if hold != c.want || crowd.Shared(at) != (c.want > 0) {
+			t.Errorf("%d Bodies whose waves queue for %v have a hold of %v", c.bodies, c.queued, hold)
+		}
+	}
+}
+
 func TestStarvationKeepsAHostSharedButMakesNoneSo(t *testing.T) {
 	for busy, want := range map[int64]bool{1: false, 20: true} {
 		var c Crowd
-		c.Hold(0, busy)
+		c.Hold(0, counted(busy, busy))
 		for at := time.Second; at <= time.Minute; at += time.Second {
 			c.StayShared(at)
-			c.Hold(at, 0)
+			c.Hold(at, counted(0, 0))
 		}
 		if c.Shared(time.Minute) != want {
 			t.Errorf("after %d busy Bodies, shared should be %v", busy, want)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -37,7 +36,7 @@ type loop struct {
 // hostLoop returns the loop of the computer that m is on.
 func (m *machine) hostLoop() *loop {
 	if m = m.computer(); m.loop == nil {
-		m.loop = &loop{owner: m, scheduler: schedule.New(new(atomic.Int64)), waking: schedule.Never}
+		m.loop = &loop{owner: m, scheduler: schedule.New(new(schedule.Bodies)), waking: schedule.Never}
 	}
 	return m.loop
 }
