@@ -1,12 +1,17 @@
 package planner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
 
 // Each cost outweighs any sum of those below it, in a program within shape.MaxComponents.
 const (
-	costOffLeader  = 1
-	costOffReplica = 1 << 14
-	costCrossing   = 1 << 28
+	costOffStorage = 1
+	costOffLeader  = 1 << 14
+	costOffReplica = 1 << 28
+	costCrossing   = 1 << 42
 	costImpossible = 1 << 60
 )
 
@@ -59,6 +64,9 @@ func (p *placer) ownCosts(c int) []int64 {
 		}
 		if !candidate.Leader {
 			costs[host] += costOffLeader
+		}
+		if candidate.lacks(view.Storage) {
+			costs[host] += costOffStorage
 		}
 		if !candidate.Replica && p.Components[c].State != "" {
 			costs[host] += costOffReplica

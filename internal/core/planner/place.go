@@ -14,7 +14,7 @@ import (
 //  3. A candidate gets only what those of a better rank cannot take.
 //  4. A component stays where it was.
 //  5. What must be placed anew crosses between hosts as seldom as it can, then keeps state on
-//     replicas, then sits on the leader.
+//     replicas, then sits on the leader, and then on hosts with storage, to which the lead can follow it.
 func Place(in Input) Placement {
 	p := newPlacer(in)
 	for _, hosts := range p.ranked {

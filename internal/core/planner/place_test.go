@@ -72,7 +72,7 @@ func loads(in Input, on []int) (load []int, legal bool) {
 
 // score lists what Place minimises, most important first.
 func score(in Input, on []int) []int {
-	var refused, moved, crossings, offReplica, offLeader int
+	var refused, moved, crossings, offReplica, offLeader, offStorage int
 	count := func(n *int, condition bool) {
 		if condition {
 			*n++
@@ -88,8 +88,9 @@ func score(in Input, on []int) []int {
 		}
 		count(&offReplica, in.Components[c].State != "" && !in.Candidates[host].Replica)
 		count(&offLeader, !in.Candidates[host].Leader)
+		count(&offStorage, in.Candidates[host].lacks("storage"))
 	}
-	return []int{refused, moved, crossings, offReplica, offLeader}
+	return []int{refused, moved, crossings, offReplica, offLeader, offStorage}
 }
 
 // bestScore tries every placement.
