@@ -31,7 +31,7 @@ type replanner struct {
 	running uint64
 	// startedAt is the Body's version as those started. They write for no later one.
 	startedAt version.Number
-	// deployed is set from a deploy until its first plan has been weighed against other leaders.
+	// deployed is set from a deploy until its plan has been weighed against every member that could lead, or a host is lost.
 	deployed bool
 	idle     idlePlan
 	// preparations counts those of deploys.
@@ -61,7 +61,7 @@ func (l *Leader) replanForLoss(cause string) {
 	if now-max(l.lostAt, l.openedAt) < timing.LossSpread {
 		delay = timing.LossGather
 	}
-	l.lostAt = now
+	l.lostAt, l.deployed = now, false
 	l.Replan(cause, delay)
 }
 

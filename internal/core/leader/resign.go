@@ -41,12 +41,22 @@ func (l *Leader) ShouldResign() bool {
 		l.peers.YieldsAt = m.Now + timing.SteadyTime
 		return true
 	}
-	// A deploy pauses the Body anyway, so that is when the lead moves to where the work is.
-	deployed := l.deployed && l.running != 0 && l.rested()
-	l.deployed = l.deployed && !deployed
-	return deployed && l.hasSuccessor(func(p *peers.Peer) bool {
-		return p.Greeting.Priority >= max(priority, msg.Modest) && l.election.Load(p.Key) > 2*l.election.Load(m.Key)
+	return l.deployed && l.running != 0 && l.rested() && l.yieldsToWork(priority)
+}
+
+// yieldsToWork reports whether the lead should move to where a deploy has put the work, since that pauses the Body anyway.
+// A member that has only just joined is waited for. So is the end of a change of holders, amid which another would often be elected.
+func (l *Leader) yieldsToWork(priority msg.Priority) bool {
+	v := l.speculative.View
+	if l.reconfiguring || len(v.Holders.Outgoing) > 0 {
+		return false
+	}
+	busier := func(p *peers.Peer) bool { return l.election.Load(p.Key) > 2*l.election.Load(l.member.Key) }
+	l.deployed = slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
+		member := v.MemberByKey(p.Key)
+		return member != nil && member.Stores() && p.Greeting.Priority != msg.Wary && busier(p)
 	})
+	return l.hasSuccessor(func(p *peers.Peer) bool { return p.Greeting.Priority >= max(priority, msg.Modest) && busier(p) })
 }
 
 // hasSuccessor reports whether a suitable holder could lead now. One that lacks entries of an
