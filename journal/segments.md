@@ -42,7 +42,7 @@ Only the last of these was built. The others were ruled out by argument.
 
 - **A snapshot takes nothing from a disk.** An acknowledged entry makes a disk a copy of its values, even if it is unapplied. So the offer says where the leader's terms ended, and the follower applies all of its log that is committed before it answers. It moves all that it has had into the snapshot [itself](#what-the-follower-had), and refuses that if the log has grown since.
   If the missed log is smaller than that snapshot, the leader sends the log after all, and the follower keeps its own rows.
-- **A replica that lacks segments does not lead.** It may have the only log that can win, so it fetches without a leader. Asks and answers say what is committed, since the source may have yet to apply the values, or may have let them go.
+- **A replica that lacks segments does not run the Body.** It may have the only log that can win, so it fetches without a leader, and [passes that log on](bugs/fetches-fill-disk.md#no-leader-without-room). Asks and answers say what is committed, since the source may have yet to apply the values, or may have let them go.
 - **Segments are asked for by number,** since each replica cuts its own chunks. Values that a plan has forwarded are asked for under both their names.
 - **It reports them as it would missing blobs.** So it is unfit, `status` counts no loss as survivable, and no change of holders begins or ends on its strength. A change now waits for those reports whenever values wait.
 - **It gives no backup and no finding until it is whole.** `recover` refuses while another survivor may have the values. Told to go without, it reports how many are lost.
@@ -109,7 +109,6 @@ The checker reports a follower that skips the move in only 1 of 30, so `TestAThi
 
 ## What is left
 
-- If the leader is lost just after such a return, and the returned holder has the longest log, the Body waits until that has fetched its segments. Before, it waited as long for that holder's copy.
 - On a host with many Bodies, fetching waits for the drain, for up to 6 s. If the third holder's disk is gone for good, the values have one copy for that much longer.
 - Fetched chunks get their offsets by proportion, so on that replica the size of a partly read backlog is approximate.
 - One ask is under way at a time, with at most 1 MiB, so a far link fetches more slowly than it would copy.

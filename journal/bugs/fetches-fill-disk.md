@@ -19,7 +19,27 @@ With the whole headroom, four took one and stopped too, while the whole copies o
 
 **Tests.** `TestAFetchThatCannotEndLeavesTheHeadroomAndWaitsForRoom` failed before. So did `TestAWholeCopyLeavesTheRoomThatOtherReplicasArePromised`. `TestReplicasOfOneDiskDoNotCountOnTheSameRoom` covers the sum.
 
-## Still open
+## No leader without room
 
-The holder now keeps its store, and goes on as soon as it has room. But if it has the longest log when the leader is lost, nobody leads until then: it may not, and it cannot vote for a shorter log.
-The other holder would have to take its log and state without a leader, as one does from a blind holder. `TestAHolderWithNoRoomForItsBacklogLetsAnotherLead` is marked to fail.
+The holder then kept its store, but if it had the longest log when the leader was lost, nobody led until it had room: it might not, and it could not vote for a shorter log.
+
+**Fix.** If no holder that could lead can win, it stands itself. It never opens as leader while it lacks segments, but Raft brings the others up to its log, and it resigns once one that can lead has all of that (`Leader.PassesOn`).
+No message or record is new. It does so whether or not it has room, which also ends the wait for a slow fetch.
+
+If its log no longer reaches back, it sends its state as it is, with the list of what it lacks. The follower adds all the values that it has had, as it does for any [thin copy](../segments.md#what-the-follower-had). One that cannot, since it lacks some too or has no room, is sent nothing, and is asked again after 2 s.
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| The other holder fetches the log in pieces, as from a blind holder | It covers only the log. A holder that is short of room cannot keep that, and the pieces have no thin copy. |
+| It leads in full, and each read of a lacking value waits | Every reader of a stream would have to learn to wait. |
+
+**Wrong guess.** At first it stood whenever its turn came. On a full link the heir's campaign took over a second, so it won again and again, and resigned each time.
+
+**Evidence.** In the simulator, with 7 s or more of backlog left to fetch, the other holder leads within 5 s; the one seed that we traced took 1.7 s. The tester's case on real hosts now passes.
+Few seeds outrun a log, so we ran a build whose thin holders keep none. 500 seeds of `needed-returns` passed, with 64 such terms, 37 copies and 33 refusals, and so did 100 with five holders.
+Without the refusal, the checker of copies reported a lost value in 4 of 120 seeds.
+
+**What is left.** If the log is gone, the follower needs [room for a second copy](catch-up-fills-disk.md).
+
+**Tests.** `TestAHolderWithNoRoomForItsBacklogLetsAnotherLead` was marked to fail. Two more in `sim/segments_test.go` have the log gone, and `TestAStateThatLacksSegmentsGoesOnlyToAFollowerThatAddsItsOwn` fails without the refusal.
+`TestAHolderWithTheLongestLogPassesItOnBeforeItHasItsSegments` replaces a test that required the returned holder to lead within 5 s, on a link that had become fast. It keeps the 5 s and the slow link.

@@ -33,7 +33,7 @@ func (m *Member) pollElection() {
 	if m.local.Stalled() {
 		m.local.Lag.Stalled(m.local.Now)
 	}
-	if m.leader != nil && (!m.local.MayLead() || m.leader.ShouldResign()) {
+	if m.leader != nil && (!m.local.MayLead() && !m.leader.PassesOn() || m.leader.ShouldResign()) {
 		m.local.Env.Log("giving up the lead", "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "stalled", m.local.Stalled(), "shaky", m.election.Shaky(), "lag", m.local.Lag.Mean().Round(time.Millisecond))
 		m.leader.Resign()
 		m.advance()
@@ -86,7 +86,7 @@ func (m *Member) followRole() {
 		m.lead(leader.New(m.local, m.peers, m.clock, m.election, m.adopt, term))
 		m.election.Won()
 	}
-	if l := m.leader; l != nil && l.MayOpen() {
+	if l := m.leader; l != nil && l.MayOpen() && !m.local.Replica.LacksSegments() {
 		if may, overrules := m.arbiter.MayOpen(); may {
 			l.Open(overrules)
 			m.local.WakeAt(m.local.Now)

@@ -227,6 +227,8 @@ func (m *Member) whyNoLeader() string {
 		return differ
 	case m.waiting() != "":
 		return m.waiting() + "; if no disk in reach was restored or cloned, `bodyline vouch` on any of these hosts goes on without waiting"
+	case m.leader != nil && m.local.Replica.LacksSegments():
+		return "catching up: this host lacks values that waited while it was away, and is passing its log to one that has them"
 	case m.leader != nil || m.peers.Leading() != nil:
 		return "catching up: a new leader is waiting for a majority to save its first entry"
 	}
@@ -234,7 +236,7 @@ func (m *Member) whyNoLeader() string {
 	if !m.peers.SoundMajority(view.Needed()) {
 		return "no majority of holders is reachable: " + strings.Join(missing, ", ")
 	}
-	if m.local.Replica != nil && m.local.Replica.LacksSegments() {
+	if m.local.Replica != nil && m.local.Replica.LacksSegments() && !m.local.MayPassOn() {
 		missing = append(missing, "this host can lead once it has fetched the values that waited while it was away")
 	}
 	return strings.Join(append([]string{"no leader is in reach yet"}, missing...), "; ")

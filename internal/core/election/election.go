@@ -132,8 +132,13 @@ func (e *Election) tunnelled() bool {
 // that it is out: its log may be the only one that can win among those who have not.
 func (e *Election) eligible() bool {
 	r, saved := e.member.Replica, e.member.Saved()
-	return e.member.MayLead() && saved.View.Holders.Votes(r.ReplicaID()) && !e.member.Stalled() && !r.Last().Before(r.VoteGuard()) &&
+	return (e.member.MayLead() || e.mustPassOn()) && saved.View.Holders.Votes(r.ReplicaID()) && !e.member.Stalled() && !r.Last().Before(r.VoteGuard()) &&
 		(!e.member.View().Retired(r.ReplicaID()) || len(saved.View.Holders.Outgoing) > 0)
+}
+
+// mustPassOn reports whether this member has to win for its log's sake, since none that could lead can win without that.
+func (e *Election) mustPassOn() bool {
+	return e.member.MayPassOn() && !slices.ContainsFunc(e.peers.All, func(p *peers.Peer) bool { return p.Greeting.Priority > msg.Unable && e.canWinInstead(p) })
 }
 
 // free reports whether no campaign is under way that this member knows of, and that another would spoil.

@@ -141,6 +141,10 @@ func (m *Facts) MayLead() bool {
 	return saved != nil && !saved.LacksSegments() && (!m.Outdone || saved.View.HasFormat3Rules())
 }
 
+// MayPassOn reports whether the member may win an election only to pass its log on. That may be the only one that can win,
+// while the values that it lacks take long to fetch, or do not fit. See journal/bugs/fetches-fill-disk.md.
+func (m *Facts) MayPassOn() bool { return m.Saved() != nil && !m.Outdone && m.Replica.CanPassOn() }
+
 // Clogged reports whether the replica has waited too long for its state store to apply anything.
 // It still votes and saves the log, but is no use as a leader.
 func (m *Facts) Clogged() bool { return m.Replica.Clogged(m.Now) >= timing.StallTime }

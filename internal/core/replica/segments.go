@@ -14,7 +14,7 @@ import (
 )
 
 // A replica that lacks segments asks one other at a time for them. That needs no leader, since it may have the only log
-// that can win, and may not lead until it is whole. Asks and answers both say what is committed: the other may have yet to apply
+// that can win, and may not run the Body until it is whole. Asks and answers both say what is committed: the other may have yet to apply
 // the values, or may have applied the entry that lets them go.
 //
 // Neither has to take part in Raft. Survivors that have rebooted or been moved may never do so again, and a recovery needs all that they have.
@@ -47,6 +47,9 @@ type segmentFetcher struct {
 
 // LacksSegments reports whether the replica is no copy of some waiting values, though it has acknowledged later entries.
 func (r *Replica) LacksSegments() bool { return r.Ledger() != nil && r.ledger.LacksSegments() }
+
+// CanPassOn reports whether it lacks some, and could still bring others up to its log, as Raft's leader. A blind one needs a whole state.
+func (r *Replica) CanPassOn() bool { return r.LacksSegments() && mayThin(r.ledger) }
 
 // fetching returns the ledger that lacks segments, or nil. A disk that may not be used fetches them too, for a recovery.
 func (r *Replica) fetching() *ledger.Ledger {

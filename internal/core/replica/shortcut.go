@@ -42,9 +42,10 @@ func (r *Replica) takesShortcut(next uint64) (takes bool) {
 }
 
 // mayShortcut is false on a disk that is short of room, where the checkpoint for a snapshot may not fit.
-// It is also false in a dispute, since the snapshot would replace a state that may be the right one.
+// It is also false in a dispute, since the snapshot would replace a state that may be the right one, and for a state that lacks segments.
 func (r *Replica) mayShortcut(next uint64) bool {
-	return r.leading != 0 && next <= r.ledger.Index && r.log.bytesAfter(next-1) > int64(r.ChunkBytes) && !r.held && !r.cramped && !r.disputed
+	return r.leading != 0 && next <= r.ledger.Index && r.log.bytesAfter(next-1) > int64(r.ChunkBytes) && !r.held && !r.cramped && !r.disputed &&
+		!r.ledger.LacksSegments()
 }
 
 // NoteDispute says whether the holders' contents differ, and none is known to be right. Followers then catch up from the log while that lasts.

@@ -45,6 +45,8 @@ type snapshots struct {
 	installing bool
 	held       bool
 	disputed   bool
+	// partialAt is when a partial snapshot may next be offered, since a follower could not take the last.
+	partialAt time.Duration
 }
 
 type outgoing struct {
@@ -56,6 +58,8 @@ type outgoing struct {
 	reading, closed bool
 	// small is known once the image is measured.
 	measured, small bool
+	// partial is set if this replica lacked segments. Such an image is only for a follower that adds all that it has had.
+	partial bool
 	// shortcut is set if the follower has not been offered one since it last kept up, so that Raft may not need this one.
 	shortcut bool
 	// attempt is nil once the connection has broken, which it did at brokeAt.
@@ -68,7 +72,7 @@ type attempt struct {
 	id uint64
 	// image is the outgoing one, or a thin view of it. It is chosen once the offer is answered.
 	image *Image
-	// standing is nil once the image has been made thin, and if the offer did not allow that.
+	// standing is nil if the image is thin already, and if the offer did not allow that.
 	standing *standing
 	// rest is what has yet to be sent or compared. It is empty until the offer is answered.
 	rest []span
@@ -93,7 +97,8 @@ func (r *Replica) snapshotTo(replicaID uint64) *outgoing {
 func (r *Replica) HoldSnapshots(held bool) { r.held = held }
 
 func (r *Replica) beginSnapshot(replicaID uint64) {
-	if !r.Owner.Reaches(replicaID) || r.postpones(replicaID) || !r.mayCopy() {
+	partial := r.LacksSegments()
+	if !r.Owner.Reaches(replicaID) || r.postpones(replicaID) || !r.mayCopy() || partial && r.Owner.Now() < r.partialAt {
 		r.breakSnapshot(replicaID)
 		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 		return
@@ -109,7 +114,7 @@ func (r *Replica) beginSnapshot(replicaID uint64) {
 		return
 	}
 	r.closeSnapshot(replicaID)
-	out := &outgoing{replicaID: replicaID, index: r.checkpoint.Index, attempt: next, shortcut: shortcut}
+	out := &outgoing{replicaID: replicaID, index: r.checkpoint.Index, attempt: next, shortcut: shortcut, partial: partial}
 	r.outgoing = append(r.outgoing, out)
 	// A fresh checkpoint is sure to list the receiver among the holders, as Raft demands.
 	r.afterCheckpoint(r.snapshotAwaits(replicaID, func() {
@@ -133,7 +138,7 @@ func (r *Replica) measureSnapshot(out *outgoing) {
 		_, beyond, err = out.image.chunk(span{}, size)
 		return err
 	}, func() {
-		out.measured, out.small = true, beyond == nil
+		out.measured, out.small = true, beyond == nil && !out.partial
 		r.offer(out)
 	})
 }
@@ -216,14 +221,23 @@ func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {
 	if out == nil || out.broken() || out.attempt.id != id || term != r.leading || number >= out.attempt.sent {
 		return
 	}
-	switch a := out.attempt; {
-	case !ok:
+	giveUp := func() {
 		r.closeSnapshot(from)
 		r.node.ReportSnapshot(from, raft.SnapshotFailure)
+	}
+	switch a := out.attempt; {
+	case !ok:
+		giveUp()
 	case number < a.acked:
 	case number == 0:
 		a.acked, a.rest = 1, readHeld(in)
-		a.standing = readStanding(in)
+		if standing := readStanding(in); !out.partial {
+			a.standing = standing
+		} else if standing == nil || !standing.keeps {
+			r.partialAt = r.Owner.Now() + refusalDelay
+			giveUp()
+			return
+		}
 		r.sendPages(out)
 	case len(a.rest) == 0 && number+1 == a.sent:
 		r.closeSnapshot(from)

@@ -15,6 +15,8 @@ import (
 // endlessState has as many keys as anyone reads.
 type endlessState struct{ disk.Snapshot }
 
+func (endlessState) Close() {}
+
 func (endlessState) Scan(lo, _ []byte, visit func(key, value []byte) bool) error {
 	for value := make([]byte, 4<<10); visit([]byte{lo[0], 1}, value); {
 	}

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 func TestReplicasOfOneDiskDoNotCountOnTheSameRoom(t *testing.T) {
@@ -34,6 +37,27 @@ func TestAWholeCopyLeavesTheRoomThatOtherReplicasArePromised(t *testing.T) {
 		r.Storage.Promise = func(int64) int64 { return others }
 		if stops := r.outgrows(&incoming{bytes: smallCopyBytes}, 1); stops != (others > 0) {
 			t.Errorf("with %d bytes promised, the copy stops: %v", others, stops)
+		}
+	}
+}
+
+// Any other follower would lose the values that it has and the sender lacks. See journal/bugs/fetches-fill-disk.md.
+func TestAStateThatLacksSegmentsGoesOnlyToAFollowerThatAddsItsOwn(t *testing.T) {
+	for _, follower := range []*standing{nil, {}, {heads: ledger.Heads{1: 5}}, {heads: ledger.Heads{1: 5}, keeps: true}} {
+		node, err := raft.NewRawNode(&raft.Config{ID: 1, Storage: raft.NewMemoryStorage(), HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 1, Logger: quiet})
+		if err != nil {
+			t.Fatal(err)
+		}
+		link := &snapshotLink{rate: 1e6}
+		out := &outgoing{replicaID: 2, partial: true, image: &Image{snapshot: endlessState{}}, attempt: &attempt{sent: 1}}
+		r := &Replica{Config: Config{Owner: link, ChunkBytes: 1 << 20}, consensus: consensus{node: node}, snapshots: snapshots{outgoing: []*outgoing{out}}}
+		answer := span{}.appendHeld(wire.AppendBool(wire.AppendUints(nil, 0, 0, 0), true))
+		if follower != nil {
+			answer = follower.append(answer)
+		}
+		r.receivePageAck(out.replicaID, new(wire.NewReader(answer)))
+		if takes := follower != nil && follower.keeps; (link.carried > 0) != takes || out.closed == takes {
+			t.Errorf("%+v was sent %d bytes, and closed is %v", follower, link.carried, out.closed)
 		}
 	}
 }

@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -134,15 +134,17 @@ func TestAHolderThatHasMostOfTheBacklogKeepsItAndReplaysTheLog(t *testing.T) {
 	})
 }
 
-func TestAHolderWithTheLongestLogFetchesItsSegmentsAndThenLeads(t *testing.T) {
+func TestAHolderWithTheLongestLogPassesItOnBeforeItHasItsSegments(t *testing.T) {
 	missABacklog(t, func(w *world, back, other *machine, on heal) {
 		otherOn, leader := w.kill(other), w.leader()
 		on()
 		w.requireSaveBeforeBacklog(back)
 		defer w.kill(leader)()
 		otherOn()
-		w.linkRate = 0
-		w.await("the holder that is back to lead", 5*time.Second, func() bool { return w.leader() == back })
+		w.await("the holder that has the backlog to lead", 5*time.Second, func() bool { return w.leader() == other })
+		if back.process.member.Status().LacksBytes == 0 {
+			w.fail("the Body has waited until the holder that is back had its backlog")
+		}
 	})
 }
 
@@ -185,10 +187,6 @@ func TestAFetchThatCannotEndLeavesTheHeadroomAndWaitsForRoom(t *testing.T) {
 
 // journal/bugs/fetches-fill-disk.md
 func TestAHolderWithNoRoomForItsBacklogLetsAnotherLead(t *testing.T) {
-	unlessShort(t)
-	if known.Bug(t, "no leader") {
-		return
-	}
 	missABacklog(t, func(w *world, back, other *machine, on heal) {
 		led, makeRoom, mend := w.crampWhileFetching(back, other, on)
 		defer all(makeRoom, mend)()
@@ -196,4 +194,60 @@ func TestAHolderWithNoRoomForItsBacklogLetsAnotherLead(t *testing.T) {
 			w.fail("two of three holders run, and have no leader")
 		}
 	})
+}
+
+func keepLittleLog(w *world) { w.tuning.KeptLogBytes = 1 << 10 }
+
+// outrunTheLog is crampWhileFetching, but the two that run first save more than their logs keep. The third is still off.
+func (w *world) outrunTheLog(back, other *machine, on heal) (otherOn, mend heal) {
+	otherOn, leader := w.kill(other), w.leader()
+	on()
+	w.requireSaveBeforeBacklog(back)
+	unchoke := w.impair(w.machines, []*machine{back}, choking)
+	w.linkRate = 0
+	unsaved := 0
+	for i := range 3 * leader.process.member.StoredBytes() / 2000 {
+		labels := map[string]string{}
+		for key := range 10 {
+			labels[fmt.Sprint("filler", key)] = fmt.Sprintf("%0100d", i)
+		}
+		unsaved++
+		w.command(record.Command{Label: labels}, func(record.Result) { unsaved-- })
+		w.await("a save", settleLimit, func() bool { return unsaved < 50 })
+	}
+	w.await("all saves", settleLimit, func() bool { return unsaved == 0 })
+	w.linkRate = 1 << 20
+	mend = all(w.leaveRoom(back, 200), back.unreliable(func() {}), w.kill(leader), w.reviewAll)
+	unchoke()
+	return otherOn, mend
+}
+
+func TestAHolderThatLacksItsBacklogPassesOnItsStateOnceItsLogIsGone(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		otherOn, mend := w.outrunTheLog(back, other, on)
+		defer mend()
+		otherOn()
+		copied := false
+		w.await("the holder that has the backlog to lead", 20*time.Second, func() bool {
+			copied = copied || other.running() && other.process.member.Status().Copied > 0
+			return w.leader() == other
+		})
+		if lacks := back.process.member.Status().LacksBytes; !copied || lacks == 0 {
+			w.fail("copied is %v, and the holder that is back lacks %d bytes", copied, lacks)
+		}
+	}, keepLittleLog)
+}
+
+func TestAStateThatLacksItsBacklogWaitsUntilItsTakerHasRoomToAddThat(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		otherOn, mend := w.outrunTheLog(back, other, on)
+		defer mend()
+		makeRoom := all(w.leaveRoom(other, 200), other.unreliable(func() {}))
+		otherOn()
+		if w.watchFor(10*time.Second, func() bool { return w.leader() == other }) {
+			w.fail("it leads, though it has no room for a copy")
+		}
+		makeRoom()
+		w.await("the holder that has the backlog to lead", 20*time.Second, func() bool { return w.leader() == other })
+	}, keepLittleLog)
 }
