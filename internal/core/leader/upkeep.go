@@ -41,7 +41,7 @@ func (l *Leader) pollUpkeep() {
 	}
 	if l.member.Disputed {
 		l.pollDispute()
-	} else if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval && len(l.forwarded) == 0 { // It would read values that are about to go.
+	} else if l.sinceAudit > 0 && now >= l.auditDue() && len(l.forwarded) == 0 { // It would read values that are about to go.
 		l.auditedAt, l.sinceAudit = now, 0
 		l.decide(record.Command{Barrier: &struct{}{}, Audit: true, Inspect: l.nextStretch()}, nil)
 	}
@@ -54,6 +54,15 @@ func (l *Leader) pollUpkeep() {
 			l.member.Replica.Clear()
 		})
 	}
+}
+
+// auditDue spreads the audits of a shared host's Bodies. Those that a loss gave new leaders together would
+// otherwise all read their states at the moment when the lost host is likely to return, and together ever after.
+func (l *Leader) auditDue() time.Duration {
+	if l.auditedAt < l.electedAt && l.member.Condition.Shared {
+		return l.auditedAt + timing.AuditInterval + l.ownPartOf(timing.AuditInterval)
+	}
+	return l.auditedAt + timing.AuditInterval
 }
 
 // pollDispute saves a dispute that no majority has decided in time. This leader then resigns, and no other starts work until it is settled.
