@@ -3,7 +3,9 @@ package leader
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
@@ -65,4 +67,34 @@ func TestEveryReaderOfABacklogGetsSomethingBeforeAnyGetsAWindow(t *testing.T) {
 		link.arrived(link.travelling.Flying())
 	}
 	t.Error("some reader never had a value")
+}
+
+// spentEnv has used up its slice.
+type spentEnv struct{ local.Env }
+
+func (spentEnv) Turn() (spent, slice time.Duration) { return time.Second, time.Millisecond }
+
+func TestABacklogIsReadOutASliceOfTheLoopAtATime(t *testing.T) {
+	const readers, size = 4, 64 << 10
+	saved := coretest.LedgerWithBacklog(t, slices.Repeat([]int{size}, 10)...)
+	l, link := looped(saved)
+	l.member.Env = spentEnv{l.member.Env}
+	link.travelling.Alone = true
+	link.travelling.Answered(time.Millisecond, 1<<20, 1<<30) // The stream has room for all.
+	for id := range uint64(readers) {
+		l.openFeed(&feed{link: link, id: id, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 2 * size})
+	}
+	for turn := 1; turn <= readers; turn++ {
+		l.member.Begin(time.Duration(turn))
+		l.pollFeeds()
+		served := 0
+		for _, f := range link.follows {
+			if f.credit <= 0 {
+				served++
+			}
+		}
+		if again := l.member.Next == l.member.Now; served != turn || again != (turn < readers) {
+			t.Fatalf("after turn %d, %d readers have had a window, and it asks for another at once: %v", turn, served, again)
+		}
+	}
 }
