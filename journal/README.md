@@ -166,6 +166,7 @@ today's are in [performance](../docs/performance.md).
 | [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
 | [A rest between waves](cadence.md) | Crowded hosts keep their queues short in time, and give each Body an equal share. |
 | [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
+| [The order of a return](return-order.md) | What a Body needs starts first, and a backlog is read a slice at a time. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Checking the shortcuts](checking-shortcuts.md) | Each second form is run beside the plain one, and altered records go through a real ledger. |
