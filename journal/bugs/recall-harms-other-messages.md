@@ -52,7 +52,7 @@ The reset is sent once, so a dead link loses it, and the client learns of it onl
 
 A lock got UNLOCK on a link that worked one way, and two commands waited behind it. The only report was `dropped 3 messages, the last "LOCK"`, since a session keeps only the cause of its last drop.
 
-**Fix.** Commands in doubt never share a report with other drops. The test is `TestACommandInDoubtIsReportedApartFromThoseThatWereDropped`.
+**Fix.** Commands in doubt never share a report with other drops. At first their wording told them apart, and now the caller names the kind. That is not stored, so a new leader reports what it inherits before it counts another drop. The test is `TestACommandInDoubtIsReportedApartFromThoseThatWereDropped`.
 
 ## Still open
 

@@ -3,7 +3,6 @@ package broker
 import (
 	"cmp"
 	"fmt"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -40,17 +39,12 @@ var lapseCauses = [...]string{
 	brokerlink.BehindRecalled: "they had an expiry, and its connection was reset for an earlier one that had passed its own",
 }
 
-// isCommandInDoubt reports whether a drop's cause quotes a value that may have arrived.
-func isCommandInDoubt(cause string) bool {
-	return strings.HasPrefix(cause, "for it, the last ") && strings.HasSuffix(cause, "it may have got them")
-}
-
 // dropQuoting is for a delivery whose value the owner must learn. A message without a topic is not known.
-func (b *Broker) dropQuoting(s *session, message brokerlink.Message, cause string) {
+func (b *Broker) dropQuoting(s *session, message brokerlink.Message, kind dropKind, cause string) {
 	if message.Topic == "" {
 		b.drop(s, "for it, because "+cause)
 	} else {
-		b.drop(s, fmt.Sprintf("for it, the last %.100q to %.200q, because %s", message.Payload, message.Topic, cause))
+		b.dropAs(s, kind, fmt.Sprintf("for it, the last %.100q to %.200q, because %s", message.Payload, message.Topic, cause))
 	}
 }
 
@@ -58,7 +52,11 @@ func (b *Broker) dropQuoting(s *session, message brokerlink.Message, cause strin
 func (b *Broker) takeLapse(s *session, e brokerlink.Event) bool {
 	lapse, ok := brokerlink.ReadLapse(e.Body)
 	if ok && (lapse.Commanded || lapse.Cause == brokerlink.BehindRecalled) {
-		b.dropQuoting(s, lapse.Message, lapseCauses[lapse.Cause])
+		kind := plainDrop
+		if lapse.Cause == brokerlink.Recalled {
+			kind = commandInDoubt
+		}
+		b.dropQuoting(s, lapse.Message, kind, lapseCauses[lapse.Cause])
 	}
 	b.repay(s, lapse.Weight)
 	if b.wakeIfOwed(s); lapse.Held {

@@ -100,7 +100,7 @@ func (b *Broker) renew(s *session) renewal {
 	for i, it := range s.flight.all() {
 		if st := s.stages[i]; st&^owed == sent && (!mayPassOn(&it, st) || !b.bequeath(s, &it)) {
 			if it.commanded {
-				b.dropQuoting(s, b.messageIn(&it), unconfirmed)
+				b.dropQuoting(s, b.messageIn(&it), commandInDoubt, unconfirmed)
 			} else {
 				b.drop(s, unconfirmedCause)
 			}

@@ -118,6 +118,8 @@ type session struct {
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
 	outstanding, owed int
 
+	// unreportedKind is that of the drops that are in no report yet.
+	unreportedKind dropKind
 	// due is when the session's first timer is, and quietUntil when its next report may be made.
 	due, quietUntil time.Duration
 	// yieldBy is when a Successor stops waiting, and resubscribeBy when Dormant subscriptions end.

@@ -95,7 +95,7 @@ func (b *Broker) lapsed(s *session, it *item) bool {
 		return false
 	}
 	if it.commanded {
-		b.dropQuoting(s, b.messageIn(it), "they waited longer than their mqtt_out's expiry")
+		b.dropQuoting(s, b.messageIn(it), plainDrop, "they waited longer than their mqtt_out's expiry")
 	}
 	return true
 }

@@ -128,15 +128,28 @@ func (b *Broker) hasPassed(s *session, seconds uint32) bool {
 	return false
 }
 
+// Drops of different kinds never share a report, which has only the last cause.
+type dropKind uint8
+
+const (
+	// inheritedDrop stands for those of an earlier leader, since kinds are not stored.
+	inheritedDrop dropKind = iota
+	plainDrop
+	// commandInDoubt quotes a value that may have arrived.
+	commandInDoubt
+)
+
 // drop counts a message that a session has lost or was refused. The cause goes on from "dropped 3 messages".
-func (b *Broker) drop(s *session, cause string) {
-	if isCommandInDoubt(cause) != isCommandInDoubt(s.cause) { // A report has only the last cause.
+func (b *Broker) drop(s *session, cause string) { b.dropAs(s, plainDrop, cause) }
+
+func (b *Broker) dropAs(s *session, kind dropKind, cause string) {
+	if kind != s.unreportedKind {
 		b.report(s)
 	}
 	if s.unreported == 0 {
 		b.wake(s)
 	}
-	s.dropped, s.unreported, s.cause = s.dropped+1, s.unreported+1, cause
+	s.dropped, s.unreported, s.cause, s.unreportedKind = s.dropped+1, s.unreported+1, cause, kind
 	b.touch(s)
 }
 
