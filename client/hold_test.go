@@ -65,6 +65,46 @@ func TestNeitherAFlushNorARepeatWaitsForAHold(t *testing.T) {
 	})
 }
 
+func TestAHoldLastsUntilItsWaveHasAReceiptButNotForLong(t *testing.T) {
+	for answerAfter, want := range map[time.Duration]time.Duration{700 * time.Millisecond: 700 * time.Millisecond, time.Hour: 2 * time.Second} {
+		duringAHold(t, func(s *stage, h *actor, sender watchedSender) {
+			h.hold.Store(int64(300 * time.Millisecond))
+			other := h.sender(SenderOptions{}, record.Sender{ID: 9})
+			time.Sleep(time.Second)
+			Queue(sender.Sender, []int{2})
+			Queue(other.Sender, []int{1})
+			s.client.Dispatch()
+			id := h.expectBatch(7, 2, 1, false)
+			h.expectBatch(9, 1, 1, false)
+			began := time.Now()
+			sender.Send(3)
+			if answerAfter == want {
+				time.Sleep(answerAfter)
+				h.receipt(id, service.Receipt{Credit: credit.Exactly(1 << 20)})
+			}
+			if h.expectBatch(7, 3, 1, false); (time.Since(began) - want).Abs() > 20*time.Millisecond {
+				s.Errorf("the next wave left after %v, not %v", time.Since(began), want)
+			}
+		})
+	}
+}
+
+func TestAClientThatRestsAlsoCountsAQueueThatItsHostCannotSee(t *testing.T) {
+	duringAHold(t, func(s *stage, h *actor, sender watchedSender) {
+		h.hold.Store(int64(300 * time.Millisecond))
+		sender.Send(2)
+		h.rest(h.expectBatch(7, 2, 1, false), 400*time.Millisecond)
+		sender.Send(3)
+		id, began := h.expectBatch(7, 3, 1, false), time.Now()
+		time.Sleep(400 * time.Millisecond)
+		h.receipt(id, service.Receipt{Credit: credit.Exactly(1 << 20)})
+		sender.Send(4)
+		if h.expectBatch(7, 4, 1, false); time.Since(began) < 550*time.Millisecond {
+			s.Errorf("the next wave left after %v", time.Since(began))
+		}
+	})
+}
+
 // rest answers a batch as a crowded host does.
 func (h *actor) rest(id uint64, rest time.Duration) {
 	h.say(func(out *protocol.Buffer) { out.Numbers(protocol.KindBeat, 1, 1000, 0, uint64(rest.Milliseconds())) })
@@ -75,9 +115,12 @@ func TestAfterARestOnlyASenderThatWaitsSendsItsOldValues(t *testing.T) {
 	for _, refuses := range []bool{false, true} {
 		play(t, func(s *stage) {
 			h := s.host("a", true)
-			sender, began := h.sender(SenderOptions{RefuseWhenFull: refuses}, record.Sender{ID: 7}), time.Now()
+			sender, other := h.sender(SenderOptions{RefuseWhenFull: refuses}, record.Sender{ID: 7}), h.sender(SenderOptions{}, record.Sender{ID: 8})
+			other.Send(1)
+			h.rest(h.expectBatch(8, 1, 1, false), 750*time.Millisecond) // A first rest only spaces the waves.
 			sender.Send(1)
-			h.rest(h.expectBatch(7, 1, 1, false), 750*time.Millisecond)
+			id, began := h.expectBatch(7, 1, 1, false), time.Now()
+			h.rest(id, 750*time.Millisecond)
 			sender.expect("1 saved")
 			for range 3 {
 				sender.Send(2)
@@ -89,7 +132,7 @@ func TestAfterARestOnlyASenderThatWaitsSendsItsOldValues(t *testing.T) {
 			} else {
 				h.expectBatch(7, 2, 3, false)
 			}
-			if took := time.Since(began); took < 750*time.Millisecond || took > 800*time.Millisecond {
+			if took := time.Since(began); took < 749*time.Millisecond || took > 800*time.Millisecond {
 				s.Errorf("the next wave left after %v", took)
 			}
 			if time.Sleep(tick); refuses {

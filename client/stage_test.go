@@ -50,6 +50,8 @@ var members = []api.Contact{{Name: "other", Key: ident.Key{1}, Addrs: []string{"
 
 // actor is one connection's host.
 type actor struct {
+	// hold is what its hellos ask for.
+	hold atomic.Int64
 	*stage
 	conn net.Conn
 	// frames has one for each batch of a wave, and none for the types that were named.
@@ -77,7 +79,8 @@ func (s *stage) host(name string, majority bool) *actor {
 	go func() {
 		for {
 			a.say(func(out *protocol.Buffer) {
-				out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Majority: majority, Members: members})
+				hold := time.Duration(a.hold.Load())
+				out.JSON(protocol.KindHello, 0, protocol.Hello{Host: name, Majority: majority, Members: members, Gap: min(2*time.Millisecond, hold), Hold: hold})
 			})
 			select {
 			case <-time.After(timing.ClientBeat):

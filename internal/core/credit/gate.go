@@ -109,6 +109,9 @@ func (g *Gate[T]) account(t *Ticket[T]) *int {
 	return &g.flying
 }
 
+// Idle reports whether nothing is unanswered but light items.
+func (g *Gate[T]) Idle() bool { return g.flying == 0 && len(g.turns) == 0 }
+
 // Ready reports whether an item waits that can pass now.
 func (g *Gate[T]) Ready() bool { return len(g.turns) > 0 && g.flying < g.window.Size() }
 

@@ -52,6 +52,19 @@ func TestACrowdedHostTurnsAwayAClientThatDoesNotRest(t *testing.T) {
 	}
 }
 
+func TestASmallWaveCostsARestUnlessItIsATrickle(t *testing.T) {
+	for size, rests := range map[int]bool{100: false, 3000: true} {
+		g := connected()
+		g.member.Condition.Crowded = true
+		for range 3 {
+			answerLate(t, g, 10, false, 1)
+		}
+		if r := answerLate(t, g, size, false, 1); r.Err != nil || r.Rest > 0 != rests {
+			t.Errorf("a late wave of %d bytes got %+v", size, r)
+		}
+	}
+}
+
 func TestOnlyACrowdsQueueCostsARest(t *testing.T) {
 	alone, replanned := connected(), connected()
 	replanned.member.Condition.Crowded = true

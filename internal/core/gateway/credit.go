@@ -89,18 +89,26 @@ func (g *Gateway) settle(op *operation, r msg.Reply) {
 
 // pace charges the Body for a send that went all the way. One that crossed a plan has waited for that, and says nothing of the queues.
 func (g *Gateway) pace(op *operation, receipt *service.Receipt, path credit.Path, now time.Duration) {
-	if receipt != nil && receipt.Epoch != g.epoch {
+	replanned := receipt != nil && receipt.Epoch != g.epoch
+	if replanned {
 		g.epoch, g.plannedAt = receipt.Epoch, now
 	}
 	if op.launchedAt >= g.plannedAt || !path.Crowded {
 		g.cadence.Timed(now-op.launchedAt, time.Duration(op.credit.Quickest)*time.Millisecond, path, now)
 	}
-	op.rest = g.cadence.Charge(op.ticket.Weight, op.light, op.launchedAt, now)
+	weight := op.ticket.Weight
+	if op.at == 0 {
+		weight += credit.Overhead(op.light)
+	}
+	op.rest = g.cadence.Charge(weight, op.light, op.launchedAt, now)
+	if replanned { // Outputs may have had nothing since a loss, and only the next wave can end that.
+		g.cadence.Admit()
+	}
 }
 
 // turnAway refuses a new wave if its Body has to rest, before any host has worked on it.
 func (g *Gateway) turnAway(op *operation) bool {
-	wait := g.cadence.Wait(op.light, g.member.Now)
+	wait := g.cadence.Wait(op.light, g.gate.Idle(), g.member.Now)
 	if wait == 0 || op.kind == msg.UpResend || g.member.Stopped {
 		return false
 	}

@@ -44,7 +44,7 @@ func (l *Leader) brokerHasCredit() bool {
 	if l.reviewQueues(); c.queue > timing.QueueTime {
 		gap = max(gap, min(c.queue/stepsPerQueue, timing.QueueTime))
 	}
-	if wait := c.cadence.Wait(false, l.member.Now); wait > 0 {
+	if wait := c.cadence.Wait(false, false, l.member.Now); wait > 0 {
 		gap = max(gap, l.member.Now+wait-c.steppedAt)
 	}
 	c.held = c.unsaved >= c.window.Size() || c.feeds >= mostUnsavedFeeds || !l.member.Due(c.steppedAt+gap)

@@ -114,7 +114,7 @@ func (s *sender) add() {
 }
 
 func (s *sender) flush() {
-	if s.via != nil && s.gaveUp == nil && s.pipeline.Due() && s.now >= s.pacing.NextWave() {
+	if s.via != nil && s.gaveUp == nil && s.pipeline.Due() && s.now >= s.pacing.NextWave(false) {
 		s.pipeline.Fresh = s.pacing.Fresh()
 		// A client that leaves a host just after writing has two attempts under way at once.
 		if other := s.anyHost(); s.pinned == nil && other != nil && !s.pipeline.Flying() && s.last-s.told < 16 && s.oneIn(s.doubleSends) {
@@ -198,6 +198,9 @@ func (s *sender) received(attempt uint64, receipt body.Receipt) {
 		s.rests++
 	}
 	if s.heeds {
+		if s.via != nil && s.via.condition.Crowded {
+			receipt.Rest = max(receipt.Rest, s.pacing.OwnRest(s.clientTrip+time.Duration(receipt.Credit.Quickest)*ms, s.now))
+		}
 		s.pacing.Answered(receipt.Err == nil, receipt.Rest, s.now)
 	}
 	if s.pipeline.Answer(attempt, &receipt); receipt.Err == nil {
