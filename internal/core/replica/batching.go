@@ -23,6 +23,8 @@ type thrift struct {
 	// remote is the remote holder's replica, or 0. It is spare from when the others win a race until a commit is late.
 	remote uint64
 	spare  bool
+	// shared is set on a host with many busy Bodies, whose waves and commits take longer.
+	shared bool
 	// newest is the last entry to have been sent to anyone, and brisk says that it soon followed another.
 	newest moment
 	brisk  bool
@@ -70,7 +72,7 @@ func (t *thrift) deferCommit(m *pb.Message, now time.Duration, pressing bool) {
 func (t *thrift) withhold(m *pb.Message, now time.Duration, mostBytes int) bool {
 	last := m.GetIndex() + uint64(len(m.Entries))
 	if last > t.newest.index {
-		t.brisk, t.newest = now-t.newest.at < timing.BatchTime/2, moment{last, now}
+		t.brisk, t.newest = now-t.newest.at < timing.BatchTime/2 || t.shared && now-t.newest.at < timing.SharedBatchTime, moment{last, now}
 		if t.race.index == 0 || now-t.race.at > timing.RaceInterval {
 			t.race, t.prompt, t.patience = t.newest, t.prompt[:0], 0
 		}
@@ -97,7 +99,10 @@ func (t *thrift) terms(replicaID uint64) (wait, patience time.Duration) {
 	switch {
 	case t.spare && replicaID == t.remote:
 		return timing.RemoteBatchTime, timing.RemoteHedge
-	case t.brisk && t.patience != 0 && t.patience <= timing.MaxHedge && !slices.Contains(t.prompt, replicaID):
+	case !t.brisk || t.patience == 0 || slices.Contains(t.prompt, replicaID):
+	case t.shared:
+		return timing.SharedBatchTime, max(t.patience, timing.SharedHedge)
+	case t.patience <= timing.MaxHedge:
 		return timing.BatchTime, t.patience
 	}
 	return 0, 0
@@ -159,7 +164,7 @@ func (t *thrift) reset(transmit func(*pb.Message)) {
 	for _, b := range t.batches {
 		transmit(b.message)
 	}
-	*t = thrift{newest: t.newest, remote: t.remote, favourite: t.favourite, lead: t.lead}
+	*t = thrift{shared: t.shared, newest: t.newest, remote: t.remote, favourite: t.favourite, lead: t.lead}
 }
 
 // poll gives up on the prompt followers if a commit is late, and ends the batches that are old.

@@ -81,6 +81,31 @@ func TestAPromptFollowerThatFallsSilentLosesItsPlace(t *testing.T) {
 	}
 }
 
+func TestOnASharedHostSlowWavesAreBatchedUntilACommitIsLate(t *testing.T) {
+	const gap = 100 * time.Millisecond
+	s := &spread{t: t, thrift: thrift{shared: true}}
+	for range 101 {
+		if s.wave(gap, 3); s.sent[3] != s.last || time.Duration(s.last-s.sent[2])*gap > timing.SharedBatchTime {
+			t.Fatalf("of %d entries, %v were sent", s.last, s.sent)
+		}
+	}
+	if s.messages[2] > 35 {
+		t.Errorf("101 waves took %v messages", s.messages)
+	}
+	committed := s.last
+	s.wave(gap, 0)
+	next := s.poll(s.now, committed, s.transmit)
+	if s.poll(next, committed, s.transmit); next > s.now+timing.SharedHedge || s.sent[2] != s.last {
+		t.Fatalf("after %v, %v of %d entries were sent", next-s.now, s.sent, s.last)
+	}
+	for range 5 {
+		s.wave(gap, 2)
+	}
+	if s.sent[2] != s.last || s.sent[3] == s.last {
+		t.Errorf("once the other follower is the quicker, %v of %d entries were sent", s.sent, s.last)
+	}
+}
+
 func TestARemoteHolderGetsBatchesUntilACommitIsLate(t *testing.T) {
 	const gap = 200 * time.Millisecond
 	s := &spread{t: t, thrift: thrift{remote: 2}}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -298,6 +299,7 @@ func (r *Replica) send(message *pb.Message) {
 // withhold offers thrift an append that has entries, and reports whether it was taken. Only what is applied is known not to be urgent.
 func (r *Replica) withhold(message *pb.Message) bool {
 	t, now := &r.thrift, r.Owner.Now()
+	t.shared = r.Owner.Strain().Shared
 	t.deferCommit(message, now, r.urgent || message.GetCommit() > r.ledger.Index || r.log.bytesAfter(t.told.index) > deferredBytes)
 	return t.withhold(message, now, r.AppendBytes)
 }
@@ -336,7 +338,11 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 	// Raft can take a commit for told that a follower has dropped. The next entry mends that, but an upgrade
 	// appends none until every holder has applied the log.
 	upgrading := !r.ledger.View.HasFormat3Rules()
-	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing || len(r.checks.waiting) > 0 || upgrading))
+	pressing, interval := probing || len(r.checks.waiting) > 0 || upgrading, probeInterval
+	if r.thrift.shared && !pressing { // A slow follower is always behind, and each heartbeat would end its batch.
+		interval = timing.CatchUpTime
+	}
+	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, interval, behind || pressing))
 }
 
 // HurryCommit has the followers told of the present commit in this round.
@@ -363,15 +369,15 @@ func (r *Replica) pollCommits(now time.Duration, probing bool) (next time.Durati
 	return never
 }
 
-func (r *Replica) pollProbe(now time.Duration, needed bool) (next time.Duration) {
+func (r *Replica) pollProbe(now, interval time.Duration, needed bool) (next time.Duration) {
 	switch {
 	case !needed:
 		r.probeDue = 0
 		return never
-	case r.probeDue == 0:
-		r.probeDue = now + probeInterval
+	case r.probeDue == 0 || r.probeDue > now+interval:
+		r.probeDue = now + interval
 	case now >= r.probeDue:
-		r.probeDue = now + probeInterval
+		r.probeDue = now + interval
 		r.node.Tick()
 		if len(r.checks.waiting) > 0 { // Raft never finishes a round that is open when the last other voter leaves.
 			r.beginRound()

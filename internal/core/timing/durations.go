@@ -184,6 +184,10 @@ const (
 	// would be over MaxHedge, nothing is withheld.
 	MinHedge = 2 * time.Millisecond
 	MaxHedge = 14 * time.Millisecond
+	// On a host with many busy Bodies, waves are further apart and commits less even. SharedBatchTime and SharedHedge then take
+	// the places of BatchTime and MinHedge, however slow commits are. See journal/rested-fleet.md.
+	SharedBatchTime = 500 * time.Millisecond
+	SharedHedge     = 60 * time.Millisecond
 	// RaceInterval is how often the quickest followers are chosen anew.
 	RaceInterval = time.Second
 )
