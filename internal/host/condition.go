@@ -17,15 +17,11 @@ import (
 
 const surveyEvery = 2 * time.Second
 
-// populousBodies are more than a household has.
-const populousBodies = 8
-
 // surroundings is the part of a body.Condition that is the same for all of a host's members.
 type surroundings struct {
 	addrs []string
 	space
 	hunger   lag.Hunger
-	populous bool
 	shared   bool
 	crowded  bool
 	calendar msg.Calendar
@@ -57,14 +53,13 @@ func (h *Host) watchSurroundings() {
 			found = h.survey()
 			found.hunger = hunger.review(h.loop.Worked(), processCPU())
 		}
-		found.populous = len(h.unsortedBodies()) >= populousBodies
 		found.shared, found.crowded = h.crowded(found.hunger)
 		// One thread costs latency, so it is for when cores are short and longer waves can save no more.
 		h.loop.SetCrowded(found.hunger != lag.Fed && h.holdsLongest())
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
 			old.diskFree != found.diskFree || old.of != found.of || old.calendar != found.calendar ||
-			old.hunger != found.hunger || old.populous != found.populous || old.shared != found.shared || old.crowded != found.crowded
+			old.hunger != found.hunger || old.shared != found.shared || old.crowded != found.crowded
 		if changed {
 			h.surroundings.Store(found)
 		} else if !stale {
@@ -121,7 +116,7 @@ func (l *MemberRun) declare() {
 		Memory: portion.memory, CallBytes: l.body.callBytes(), Hunger: found.hunger, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
 	condition.Allowed, condition.TimerBytes, condition.Draw = l.allowed(), l.body.besideModules(), &l.draw
-	condition.Populous, condition.Shared, condition.Crowded, condition.Ceiling = found.populous, found.shared, found.crowded, h.ceiling()
+	condition.Shared, condition.Crowded, condition.Ceiling = found.shared, found.crowded, h.ceiling()
 	condition.Outside, condition.Noticed, condition.MQTT = l.outside, l.noticed, l.body.servesMQTT.Load()
 	switch {
 	case l.mount == nil:

@@ -23,12 +23,13 @@ func (l *Leader) makePlan(holders view.Holders) (*view.Plan, []*streamServer) {
 	if r := l.clock.Retiming(l.speculative); r != (view.Retiming{Unset: v.Clock.Unset}) {
 		plan.Retiming = &r
 	}
-	input, links := l.planInput()
-	if plan.Closers = l.closers(links); l.gathering.placement != nil {
-		input.Previous = l.gathering.placement
-	}
+	links := l.employable()
+	plan.Closers = l.closers(links)
+	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
+	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links), Showable: l.showable()}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
+		input.Candidates = append(input.Candidates, link.candidate(v.Member(link.host.Member)))
 	}
 	plan.Cause = strings.Join(append(l.lostWithLeader(plan), l.causes...), "; ")
 	placement := planner.Place(input)
@@ -48,17 +49,6 @@ func (l *Leader) makePlan(holders view.Holders) (*view.Plan, []*streamServer) {
 		refusal.Components = append(refusal.Components, c)
 	}
 	return plan, links
-}
-
-// planInput is what the planner goes by. Its candidates are the links.
-func (l *Leader) planInput() (planner.Input, []*streamServer) {
-	links := l.employable()
-	slices.SortFunc(links, func(a, b *streamServer) int { return cmp.Compare(a.host.Member, b.host.Member) })
-	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links), Showable: l.showable()}
-	for _, link := range links {
-		input.Candidates = append(input.Candidates, link.candidate(l.speculative.View.Member(link.host.Member)))
-	}
-	return input, links
 }
 
 // toPlace returns the components. One that is due the present value of a custom kind needs that kind,

@@ -32,9 +32,8 @@ type replanner struct {
 	// startedAt is the Body's version as those started. They write for no later one.
 	startedAt version.Number
 	// deployed is set from a deploy until its plan has been weighed against every member that could lead, or a host is lost.
-	deployed  bool
-	idle      idlePlan
-	gathering gathering
+	deployed bool
+	idle     idlePlan
 	// preparations counts those of deploys.
 	preparations uint64
 }
@@ -76,7 +75,6 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	wentOutside := h.Condition.Outside && !link.hello.Condition.Outside
 	link.hello, link.greeted, l.steward.Due, l.newsDue = h, true, 0, 0
 	l.screensDue = true
-	l.gatherSoon()
 	l.noteDisks()
 	switch {
 	case member.Remote: // it is in no plan
@@ -186,7 +184,6 @@ func (l *Leader) openEpoch(change *record.Reconfiguration, holders view.Holders,
 		plan.Continues = l.running
 	}
 	l.plannedAt = l.member.Now
-	l.gatherSoon()
 	l.planDue, l.causes, l.placed = timing.Never, nil, l.speculative.Graph
 	for _, link := range l.servers {
 		if link.planned = slices.Contains(links, link); link.planned {

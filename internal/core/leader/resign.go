@@ -6,7 +6,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
-	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -52,7 +51,7 @@ func (l *Leader) yieldsToWork(priority msg.Priority) bool {
 	if l.reconfiguring || len(v.Holders.Outgoing) > 0 {
 		return false
 	}
-	busier := func(p *peers.Peer) bool { return planner.Draws(l.election.Load(p.Key), l.election.Load(l.member.Key)) }
+	busier := func(p *peers.Peer) bool { return l.election.Load(p.Key) > 2*l.election.Load(l.member.Key) }
 	l.deployed = slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
 		member := v.MemberByKey(p.Key)
 		return member != nil && member.Stores() && p.Greeting.Priority != msg.Wary && busier(p)

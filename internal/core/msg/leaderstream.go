@@ -210,8 +210,6 @@ type Condition struct {
 	Draw       *credit.Draw `json:"-"`
 	// Hunger says how much something other than its own work holds the host up.
 	Hunger lag.Hunger `json:"-"`
-	// Populous says that it has many Bodies, busy or not.
-	Populous bool `json:"-"`
 	// Shared says that it has many busy Bodies, and Crowded that they all queue for a full machine or disk.
 	Shared  bool `json:"-"`
 	Crowded bool `json:"-"`
