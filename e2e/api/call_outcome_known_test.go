@@ -11,13 +11,13 @@ func TestARepeatedCallLearnsOfALargeFailureThatHasBeenRead(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "the call gave 504, and its repeat 504") {
 		return
 	}
-	failAfterATimeout(t, "call = value.call, rest = range(0, 90000)")
+	failAfterATimeout(t, "order = value, call = value.call, rest = range(0, 90000)")
 }
 
 // See journal/bugs/call-told-of-anothers-failure.md.
-func TestACallLearnsOfAFailureWhoseIDLiesInAnInnerRecord(t *testing.T) {
+func TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "the call gave 504, and its repeat 504") {
 		return
 	}
-	failAfterATimeout(t, "rest = 1")
+	failAfterATimeout(t, "order = { call = lower(value.call), seats = value.seats }")
 }

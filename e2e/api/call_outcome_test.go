@@ -89,7 +89,7 @@ func failAfterATimeout(t *testing.T, fields string) {
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")
 	const source = `input "order" { type = { call = string, seats = int } }
-map "wrapped" {; from = order; to = { order = value, %s }; needs = [%s];}
+map "wrapped" {; from = order; to = { %s }; needs = [%s];}
 map "priced" {; from = wrapped; to = { call = value.order.call, seats = 1 %% value.order.seats };}
 output "news" {; from = priced; keep = "1h";}`
 	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, fields, `"display"`), ";", "\n"))
@@ -105,7 +105,39 @@ output "news" {; from = priced; keep = "1h";}`
 // See journal/bugs/read-failure-leaves-call-unknown.md.
 func TestARepeatedCallLearnsOfAFailureThatHasBeenRead(t *testing.T) {
 	t.Parallel()
-	failAfterATimeout(t, "call = value.call")
+	failAfterATimeout(t, "order = value, call = value.call")
+}
+
+// See journal/bugs/call-told-of-anothers-failure.md.
+func TestACallLearnsOfAFailureWhoseIDLiesInAnInnerRecord(t *testing.T) {
+	t.Parallel()
+	failAfterATimeout(t, "order = value")
+}
+
+// The quoted id comes first in the failed value's text, and neither is in the value's own field.
+func TestACallLearnsOnlyOfItsOwnFailureBesideAQuotedID(t *testing.T) {
+	testkit.Long(t)
+	NeedCurl(t)
+	t.Parallel()
+	const source = `input "order" { type = { call = string, seats = int } }
+input "cancel" { type = { call = string, seats = int, replaces = string } }
+variable "price" { start = 1 }
+map "ordered" {; from = order; to = { about = { call = "" }, order = value };}
+map "cancelled" {; from = cancel; to = { about = { call = value.replaces }, order = { call = value.call, seats = value.seats } };}
+map "priced" {; from = [ordered, cancelled]; to = { call = value.order.call, seats = price % value.order.seats };}
+output "news" {; from = priced; keep = 1;}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(source, ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	first, _ := app.CurlCall("key", 2)
+	id := regexp.MustCompile(`[0-9a-f]{32}`).FindString(d.Do("recv", "news", "--count", "1"))
+	d.Send("cancel", fmt.Sprintf(`{"call":"other","seats":0,"replaces":%q}`, id))
+	failed, _ := app.CurlCallWithin("10s", "empty", 0)
+	app.CurlCall("next", 2)
+	Eventually(t, "the first answer to go", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
+	if again, _ := app.CurlCallWithin("3s", "key", 2); first != 200 || failed != 422 || again != 504 {
+		t.Errorf("the call gave %d and its repeat %d, and the one that failed %d", first, again, failed)
+	}
 }
 
 // An order of no seats cancels the call that it names, and fails. See journal/bugs/call-told-of-anothers-failure.md.

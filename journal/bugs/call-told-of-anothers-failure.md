@@ -17,5 +17,24 @@
 **Tests.** `TestACallIsNotToldOfTheFailureOfAValueThatQuotesIt` failed before. `TestAFailureBelongsOnlyToTheCallInItsValuesOwnField` has the rule.
 `TestARepeatedCallLearnsOfAFailureThatHasBeenRead` now keeps the id in its value's own field.
 
-**Still open.** As in `78350ae1`, a call gets 504 if it fails while its id lies only in an inner record. The text cannot tell that from a quoted id, so a value would have to carry its call beside it, as it does its origin.
-`TestACallLearnsOfAFailureWhoseIDLiesInAnInnerRecord` is marked to fail.
+## An id in an inner record
+
+As in `78350ae1`, a call then got 504 if it failed while its id lay only in an inner record, as after `to = { order = value }`. The text cannot tell that from a quoted id.
+
+**Fix.** The program can. From language 7, the compiler follows the input's field `call` through record literals, paths, conditionals and the kinds that pass a value on, and notes for each component which inner record has it (`shape.Component.CallIn`, `program/calls.go`).
+At a join or a conditional, all ways must agree. The judge and the host look there if the value has no `call` of its own. A program without the note is judged as before.
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| Each value carries its call beside it | Every step and stored chunk would pay, for calls that fail in this one way. |
+| Take an id at any depth if the failure's origin is the call's own value | A failure has no origin, a key no time, and values that are saved together share theirs. |
+| Take an inner record that has the input's type | A program can build one round a quoted id. |
+
+A value that waits through an edit is read by the new program's note. If the edit gives an inner `call` the opposite meaning, that is wrong, but so would its answer be.
+
+**Tests.** `TestACallLearnsOfAFailureWhoseIDLiesInAnInnerRecord` was marked to fail. `TestACallLearnsOnlyOfItsOwnFailureBesideAQuotedID` has both ids in one value, and `TestAProgramSaysWhichInnerRecordHasACallsOwnID` has the rule.
+
+## Still open
+
+The compiler follows no function, `for` or index, and no `parse`, `script` or custom kind. A call whose id has come into an inner record that way still gets 504 if it fails there, which is true but unhelpful. To keep `call` at the top of the value avoids it.
+`TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved` is marked to fail.

@@ -3,6 +3,10 @@ package record
 import (
 	"bytes"
 	"encoding/json"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 const (
@@ -12,24 +16,52 @@ const (
 	BeforeCallID = `"` + CallField + `":"`
 )
 
-// CallOf returns the id in a record's own field, or failing that in the inner record named. An id anywhere else may be
-// that of another call, which the value only quotes. See journal/bugs/call-told-of-anothers-failure.md.
-func CallOf(text []byte, within string) (id string) {
-	var fields map[string]json.RawMessage
-	switch {
-	case json.Unmarshal(text, &fields) != nil:
-	case fields[CallField] != nil:
-		_ = json.Unmarshal(fields[CallField], &id) // Anything but text is no id.
-	case within != "":
-		return CallOf(fields[within], "")
+// CarriesCall reports whether the values of a type have that field.
+func CarriesCall(typeText string) bool {
+	t, err := value.ParseType(typeText)
+	if err != nil {
+		return false
+	}
+	i, found := t.FieldIndex(CallField)
+	return found && t.Fields()[i].Type.Equal(value.StringType)
+}
+
+// CallOf returns the id in a record's own field or, failing that, in the first of some inner records that has the field. Each is given
+// by its path. An id anywhere else may be that of another call, which the value only quotes. See journal/bugs/call-told-of-anothers-failure.md.
+func CallOf(text []byte, inner ...[]string) (id string) {
+	for _, path := range append([][]string{nil}, inner...) {
+		if field := fieldAt(fieldAt(text, path...), CallField); field != nil {
+			_ = json.Unmarshal(field, &id) // Anything but text is no id.
+			break
+		}
 	}
 	return id
 }
 
+func fieldAt(text []byte, path ...string) []byte {
+	for _, name := range path {
+		var fields map[string]json.RawMessage
+		if json.Unmarshal(text, &fields) != nil {
+			return nil
+		}
+		text = fields[name]
+	}
+	return text
+}
+
 // ReadFailedCall reads a value of the error stream. The id is empty unless that is a call's failure.
-func ReadFailedCall(failure []byte) (f Failure, id string) {
+func ReadFailedCall(failure []byte, g *graph.Graph) (f Failure, id string) {
 	if !bytes.Contains(failure, []byte(BeforeCallID)) || json.Unmarshal(failure, &f) != nil {
 		return Failure{}, ""
 	}
-	return f, CallOf(f.Value, "request") // An effect's failure has its value there.
+	c, known := g.Index(f.Component)
+	request := []string{"request"} // An effect's failure has its value there, once its action is made.
+	if !known || g.Components[c].CallIn == nil {
+		return f, CallOf(f.Value, request)
+	}
+	path := g.Components[c].CallIn
+	if g.Components[c].Edge == shape.Effect {
+		return f, CallOf(f.Value, append(request, path...), path)
+	}
+	return f, CallOf(f.Value, path)
 }

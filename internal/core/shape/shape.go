@@ -111,6 +111,8 @@ type Component struct {
 	IfStuck IfStuck `json:"if_stuck,omitempty" since:"6"`
 	// Prefers has the names and offers of the screens that a display goes to first, the best first.
 	Prefers []string `json:"prefers,omitempty" since:"6"`
+	// CallIn leads, field by field, to the inner record that has the id of their own call in all the values that it takes.
+	CallIn []string `json:"call_in,omitempty" since:"7"`
 	// Presents is set if its state tells what its main port stands at, and Passes if that port repeats
 	// its input once its timers have run out. A Plain component has no timers, and any host can run it.
 	Presents bool `json:"presents,omitempty"`

@@ -39,20 +39,11 @@ type callPath struct {
 	leavesNoCopy bool
 }
 
-func carriesCall(typeText string) bool {
-	t, err := value.ParseType(typeText)
-	if err != nil {
-		return false
-	}
-	i, found := t.FieldIndex(record.CallField)
-	return found && t.Fields()[i].Type.Equal(value.StringType)
-}
-
 // callPathOf finds the one output to which an input's calls lead.
 func callPathOf(program *body.Program, input string) (callPath, error) {
 	if c, err := access.Find(program, input); err != nil || c.Edge != shape.Input {
 		return callPath{}, api.Errorf(body.Rejected, "the program has no input named %q", input)
-	} else if !carriesCall(c.Inbox) {
+	} else if !record.CarriesCall(c.Inbox) {
 		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, record.CallField)
 	}
 	paths := callPathsThrough(program, input, func(c *shape.Component) bool { return c.Name == input })
@@ -69,7 +60,7 @@ func callPathOf(program *body.Program, input string) (callPath, error) {
 func callPathsThrough(program *body.Program, component string, starts func(*shape.Component) bool) (paths []callPath) {
 	for c := range program.Components {
 		output := &program.Components[c]
-		if output.Edge != shape.Output || output.Shown || !carriesCall(output.Outbox) {
+		if output.Edge != shape.Output || output.Shown || !record.CarriesCall(output.Outbox) {
 			continue
 		}
 		path := callPath{output: output.Name, way: map[string]bool{}, keeps: output.KeepCount > 0 || output.KeepFor > 0}

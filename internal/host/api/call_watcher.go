@@ -109,13 +109,13 @@ func (d *callWatcher) run(open context.Context, all *desks, grant access.Grant, 
 
 func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body, fail func(error)) (err error) {
 	d.answers, err = openFinder(ctx, c, d.output, fail, func(got client.Delivery, id string) (callResult, bool) {
-		return callResult{answer: got}, record.CallOf(got.Value, "") == id
+		return callResult{answer: got}, record.CallOf(got.Value) == id
 	})
 	if err != nil {
 		return err
 	}
 	d.failures, err = openFinder(ctx, c, shape.Errors, fail, func(got client.Delivery, id string) (callResult, bool) {
-		f, failed := record.ReadFailedCall(got.Value)
+		f, failed := record.ReadFailedCall(got.Value, d.program.Graph)
 		if failed != id {
 			return callResult{}, false
 		}
@@ -157,7 +157,7 @@ func (d *callWatcher) placeOf(ctx context.Context, b *host.Body, name string) (o
 
 // placeIn is placeOf for the calls of any input.
 func placeIn(program *body.Program, name string) (onTheWay, final bool) {
-	paths := callPathsThrough(program, name, func(c *shape.Component) bool { return c.Edge == shape.Input && carriesCall(c.Inbox) })
+	paths := callPathsThrough(program, name, func(c *shape.Component) bool { return c.Edge == shape.Input && record.CarriesCall(c.Inbox) })
 	return len(paths) > 0, !slices.ContainsFunc(paths, func(path callPath) bool { return !path.final[name] })
 }
 

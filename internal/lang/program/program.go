@@ -149,6 +149,9 @@ func (o *outline) shapes() []shape.Component {
 			shapes[i].From = append(shapes[i].From, shape.Link{Component: positions[l.from], Port: port})
 		}
 	}
+	if o.language >= innerCallsSince {
+		noteInnerCalls(ordered, shapes)
+	}
 	return shapes
 }
 
