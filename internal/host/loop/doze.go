@@ -45,9 +45,9 @@ func (d *dozing) note(wait time.Duration) {
 }
 
 // limit is how long the driver may now doze, or 0. If it can, it ends before the guard is due,
-// so that the guard is neither set anew for each pass nor woken for nothing.
-func (d *dozing) limit(spareCores int, untilGuard time.Duration) time.Duration {
-	if !d.allowed || !d.worthwhile || spareCores < leastSpareCores {
+// so that the guard is neither set anew for each pass nor woken for nothing. One that has lately been resting is busy, however long its waits.
+func (d *dozing) limit(spareCores int, untilGuard time.Duration, resting bool) time.Duration {
+	if !d.allowed || !d.worthwhile && !resting || spareCores < leastSpareCores {
 		return 0
 	}
 	if left := untilGuard.Truncate(time.Millisecond) - time.Millisecond; left > 0 {

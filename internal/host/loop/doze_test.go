@@ -20,17 +20,20 @@ func TestOnlyABusyDriverWithCoresToSpareDozes(t *testing.T) {
 	for range 400 {
 		d.note(often / 2)
 	}
-	if alone, guarded := d.limit(leastSpareCores, 0), d.limit(leastSpareCores, patience); alone != longestDoze || guarded <= 0 || guarded >= patience {
+	if alone, guarded := d.limit(leastSpareCores, 0, false), d.limit(leastSpareCores, patience, false); alone != longestDoze || guarded <= 0 || guarded >= patience {
 		t.Errorf("it dozes for %v, and for %v with the guard due in %v", alone, guarded, patience)
 	}
-	if d.limit(leastSpareCores-1, 0) != 0 || (&dozing{worthwhile: true}).limit(leastSpareCores, 0) != 0 {
+	if d.limit(leastSpareCores-1, 0, true) != 0 || (&dozing{worthwhile: true}).limit(leastSpareCores, 0, true) != 0 {
 		t.Error("it dozes on a core that others may need")
 	}
 	for range 4 {
 		d.note(longestDoze)
 	}
-	if d.limit(leastSpareCores, 0) != 0 {
+	if d.limit(leastSpareCores, 0, false) != 0 {
 		t.Error("it still dozes when the work has stopped")
+	}
+	if d.limit(leastSpareCores, 0, true) == 0 {
+		t.Error("it does not doze between rests")
 	}
 }
 
@@ -45,6 +48,9 @@ func TestADozingDriverHoldsUpNothingElse(t *testing.T) {
 			l.mu.Lock()
 			l.dozing, l.share.spare = dozing{allowed: true, worthwhile: true}, leastSpareCores
 			l.mu.Unlock()
+			if i%3 == 0 {
+				l.Rest(2 * time.Millisecond)
+			}
 			if i == 10 {
 				l.NewJob(func() { <-release }, nil).Wake()
 			}

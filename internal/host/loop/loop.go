@@ -47,8 +47,8 @@ type poller interface {
 	// doze is sleep for at most limit, in which the driver keeps its thread and its core from Go's scheduler.
 	doze(until, limit time.Duration)
 	interrupt()
-	// rest lets nothing wake the thread for a while.
-	rest(time.Duration)
+	// rest lets nothing wake the thread for a while. It may keep its core meanwhile, as doze does.
+	rest(d time.Duration, keepCore bool)
 	// guard has the Loop's relieve called after d, or never for 0. Loop.mu is held.
 	guard(d time.Duration)
 	close()
@@ -193,7 +193,7 @@ func (l *Loop) await() {
 	// A loop that has been waking often, or awaits the disk or a near timer, will wake again before the guard is due.
 	// Without a spare core, setting the guard anew is what lets it run.
 	wakesSoon := at-l.activeSince >= steadyTime || l.share.spare > 0 && (at < time.Duration(l.briefUntil.Load()) || until < l.guardedUntil)
-	dozeLimit := l.dozing.limit(l.share.spare, l.guardedUntil-at)
+	dozeLimit := l.dozing.limit(l.share.spare, l.guardedUntil-at, rest > -longestDoze)
 	if dozeLimit > 0 {
 		wakesSoon = at+dozeLimit < l.guardedUntil
 	}
@@ -205,7 +205,7 @@ func (l *Loop) await() {
 	case !idle:
 		l.poller.poll()
 	case rest > 0:
-		l.poller.rest(rest)
+		l.poller.rest(rest, dozeLimit > 0)
 		l.poller.poll()
 	case dozeLimit > 0:
 		l.poller.doze(until, dozeLimit)

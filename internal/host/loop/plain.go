@@ -12,9 +12,9 @@ func newPlainPoller(l *Loop) poller {
 	return &plainPoller{interrupts: make(chan struct{}, 1), alarm: time.NewTimer(never), guarder: time.AfterFunc(never, l.relieve)}
 }
 
-func (*plainPoller) poll()                {}
-func (*plainPoller) rest(d time.Duration) { time.Sleep(d) }
-func (p *plainPoller) close()             { p.alarm.Stop() }
+func (*plainPoller) poll()                        {}
+func (*plainPoller) rest(d time.Duration, _ bool) { time.Sleep(d) }
+func (p *plainPoller) close()                     { p.alarm.Stop() }
 
 func (p *plainPoller) sleep(until time.Duration) {
 	p.alarm.Reset(until - now())

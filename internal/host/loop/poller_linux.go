@@ -22,7 +22,7 @@ type epoll struct {
 	set, gate, timer, interrupts, guarder int
 	gateFile                              *os.File
 	gateConn                              syscall.RawConn
-	gateOpen, lone                        bool
+	gateOpen, inGo, lone                  bool
 	armed                                 time.Duration
 	alarm                                 nonblock.Alarm
 
@@ -121,11 +121,16 @@ func (p *epoll) arm(until time.Duration) {
 	p.armed = until
 }
 
-func (p *epoll) doze(until, limit time.Duration) {
-	if p.gateOpen { // This thread may have been the one in Go's poller. Yielding has another take its place.
-		p.setGate(false)
+// leaveGo precedes a wait outside Go's poller. This thread may have been the one in it, and yielding has another take its place.
+func (p *epoll) leaveGo() {
+	if p.setGate(false); p.inGo {
+		p.inGo = false
 		runtime.Gosched()
 	}
+}
+
+func (p *epoll) doze(until, limit time.Duration) {
+	p.leaveGo()
 	p.arm(until)
 	p.wait(limit)
 	p.loop.awake()
@@ -135,6 +140,7 @@ func (p *epoll) doze(until, limit time.Duration) {
 func (p *epoll) sleep(until time.Duration) {
 	p.arm(until)
 	if p.lone || now() > time.Duration(p.loop.briefUntil.Load()) || !p.wait(brief) {
+		p.inGo = true
 		p.setGate(true)
 		_ = p.gateConn.Read(p.fetch) // only the driver closes it
 	}
@@ -142,9 +148,17 @@ func (p *epoll) sleep(until time.Duration) {
 	p.tell()
 }
 
-func (p *epoll) rest(d time.Duration) {
-	p.setGate(false)
-	p.alarm.Sleep(d)
+func (p *epoll) rest(d time.Duration, keepCore bool) {
+	if !keepCore {
+		p.inGo = true
+		p.setGate(false)
+		p.alarm.Sleep(d)
+		return
+	}
+	p.leaveGo()
+	// A signal ends it early, and the next pass then rests for what is left.
+	length := unix.NsecToTimespec(int64(d))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
 }
 
 func (p *epoll) setGate(open bool) {
