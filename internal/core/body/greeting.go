@@ -135,14 +135,16 @@ func (m *Member) announce() {
 	now := m.presence()
 	// An election takes several greetings, which on a narrow link would hold up its votes. A peer without a replica has no use for them.
 	apart := now
+	apart.Lag = m.announced.Lag
+	changed := apart != m.announced
 	apart.Ballot, apart.Term = m.announced.Ballot, m.announced.Term
-	changed, concernsAll := now != m.announced, apart != m.announced
+	concernsAll := apart != m.announced
 	m.peers.Reach = now.Reach
 	if m.announced = now; m.leader != nil {
 		m.peers.Unfit, m.peers.KnowsUnfit = now.Unfit, true
 	}
 	for _, p := range m.peers.All {
-		if p.Up && (concernsAll || changed && (!p.Greeted || p.Greeting.ReplicaID != 0) || p.MustGreet || m.check.OwesAnswer(p)) {
+		if p.Up && (concernsAll || changed && (!p.Greeted || p.Greeting.ReplicaID != 0) || p.MustGreet || p.NeedsLag(now.Lag) || m.check.OwesAnswer(p)) {
 			m.greet(p, now)
 		}
 	}
@@ -150,7 +152,7 @@ func (m *Member) announce() {
 
 func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	view := m.View()
-	p.MustGreet = false
+	p.MustGreet, p.ToldLag = false, now.Lag
 	if view.MemberByKey(p.Key) == nil {
 		m.tellFormer(p)
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -34,6 +35,8 @@ type Peer struct {
 	Diverges   bool
 	// MustGreet and ToldView are per session. ToldLeading is set from a greeting that claims the lead until there is another leader.
 	MustGreet, ToldView, ToldLeading bool
+	// ToldLag is what the last greeting to the peer had.
+	ToldLag lag.Level
 	// MissedPage is set from the dropping of a snapshot's page until its sender has been told.
 	MissedPage bool
 
@@ -69,6 +72,12 @@ func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 
 // GreetAtOnce has the peer greeted in this round, by a message that no later one can overtake.
 func (p *Peer) GreetAtOnce() { p.MustGreet, p.ToldLeading = true, false }
+
+// NeedsLag reports whether a level is by itself worth a greeting. On a full machine it changes every few seconds. Only a leader
+// acts on each step: the others need to know who is slow, and hear the rest with the ballots of an election.
+func (p *Peer) NeedsLag(level lag.Level) bool {
+	return level != p.ToldLag && (p.Greeting.Leading != 0 || level >= lag.Slow != (p.ToldLag >= lag.Slow))
+}
 
 // Begin starts a contact with a boot that has answered the challenge.
 func (p *Peer) Begin(boot uint64, now time.Duration) {
