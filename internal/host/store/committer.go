@@ -155,22 +155,29 @@ func (c *committer[T]) leave() bool {
 func (c *committer[T]) run() {
 	for c.takeGroup() {
 		size := 0
-		for _, j := range c.group {
-			if size += j.size; !j.barrier {
-				c.work = append(c.work, j.work)
-			}
+		for i := range c.group {
+			size += c.group[i].size
 		}
-		// A group that is too large for a direct write has several steps that block. Were each to go aside by itself,
-		// an overloaded host would wait for as many passes of its loop, and take its disk for stalled.
-		if size >= maxDirectFrame {
-			c.task.Aside(c.commitGroup)
-		} else {
+		// A group that is too large for a direct write has several steps that block, and is a sign that the loop's passes are long.
+		// Were each step or each further group to wait for a pass, an overloaded host would take its disk for stalled.
+		if size < maxDirectFrame || c.task.IsAside() {
 			c.commitGroup()
+			continue
 		}
+		c.task.Aside(func() {
+			for c.commitGroup(); c.takeGroup(); {
+				c.commitGroup()
+			}
+		})
 	}
 }
 
 func (c *committer[T]) commitGroup() {
+	for _, j := range c.group {
+		if !j.barrier {
+			c.work = append(c.work, j.work)
+		}
+	}
 	var err error
 	if len(c.work) > 0 {
 		err = c.commit(c.work)

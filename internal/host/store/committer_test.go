@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // numbered is the work of a share, in the order of all.
@@ -81,5 +83,24 @@ func TestWorkIsCommittedInOrderWhileAKeptGoroutineLeaves(t *testing.T) {
 	leave()
 	if c.flush(); !slices.Equal(committed, want) {
 		t.Errorf("committed %v", committed)
+	}
+}
+
+func TestWorkBehindALargeGroupWaitsForNoPassOfTheLoop(t *testing.T) {
+	l := loop.New()
+	defer l.Close()
+	var aside []bool
+	c, finished := &committer[int]{}, make(chan struct{})
+	task, leave := c.moveTo(l)
+	defer leave()
+	c.commit = func(work []int) error {
+		if aside = append(aside, task.IsAside()); work[0] == 0 {
+			c.submit(1, 1, func(error) { close(finished) })
+		}
+		return nil
+	}
+	c.submit(0, maxDirectFrame, func(error) {})
+	if <-finished; !slices.Equal(aside, []bool{true, true}) {
+		t.Errorf("whether each group was committed off the loop: %v", aside)
 	}
 }
