@@ -57,11 +57,6 @@ func SkipShort(packed []byte, most int) (count int, rest []byte) {
 	at := 0
 	for ; count < most && at < len(packed); count++ {
 		length, next := int(packed[at]), at+1
-		if length == 0 && len(packed)-at >= 8 { // Spent values are empty, and come in rows.
-			empty := min(bits.TrailingZeros64(binary.LittleEndian.Uint64(packed[at:]))/8, most-count)
-			at, count = at+empty, count+empty-1
-			continue
-		}
 		if length >= 0x80 {
 			if next == len(packed) || packed[next]-1 >= 0x7f {
 				break

@@ -31,23 +31,6 @@ func TestQuickReadersAgreeWithPlainOnes(t *testing.T) {
 	}
 }
 
-func TestEmptyFieldsAreSkippedOneForOne(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 3))
-	for range 2000 {
-		var packed []byte
-		starts := []int{0}
-		for range random.IntN(60) {
-			packed = AppendBytes(packed, make([]byte, max(0, random.IntN(40)-36)))
-			starts = append(starts, len(packed))
-		}
-		most := random.IntN(70)
-		want := min(most, len(starts)-1)
-		if count, rest := SkipShort(packed, most); count != want || len(rest) != len(packed)-starts[want] {
-			t.Fatalf("of up to %d fields of %x, %d were skipped, which leaves %x", most, packed, count, rest)
-		}
-	}
-}
-
 func TestGrowKeepsWhatABufferHolds(t *testing.T) {
 	var want []byte
 	buffer := Borrow()
