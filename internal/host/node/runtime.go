@@ -29,6 +29,9 @@ const (
 	// They are spaced further if they would scan over scanRate bytes a second beyond one Body's, up to mostGarbage.
 	scanRate    = 3 << 20
 	mostGarbage = 512 << 20
+	// Fresh memory costs as much as filling it with garbage thirty times, and a host needs its time most just after its start.
+	// So it has firstGarbage, and earns garbageGrowth for each second at work. See journal/value-cost.md.
+	firstGarbage, garbageGrowth = 128 << 20, 1 << 20
 	// The heap of a few Bodies has less than smallScan with pointers.
 	smallScan = 8 << 20
 	// Such a heap nears boardHeap only while checkpoints overlap. It is squeezed for that moment, which would set the host's peak.
@@ -81,7 +84,13 @@ type pacing struct {
 	rate  float64
 	at    time.Time
 	total uint64
-	ebb   *ebb
+	// worked is how long the host has been at work.
+	worked time.Duration
+	ebb    *ebb
+}
+
+func (p *pacing) mostGarbage() uint64 {
+	return min(firstGarbage+garbageGrowth*uint64(p.worked/time.Second), mostGarbage)
 }
 
 // ebb gives memory back after a burst, such as the loading of a program. A host that then goes
@@ -123,8 +132,11 @@ func retune(p pacing) {
 	// Over less than a second, loading a program would pass for a lasting rate.
 	if span, total := time.Since(p.at), allocated(); span >= time.Second {
 		p.rate, p.at, p.total = float64(total-p.total)/span.Seconds(), time.Now(), total
+		if p.rate >= busyRate {
+			p.worked += span
+		}
 	}
-	percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), p.rate, host.Seats(), debug.SetMemoryLimit(-1))
+	percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), p.rate, p.mostGarbage(), host.Seats(), debug.SetMemoryLimit(-1))
 	frugal := host.RemoteSeats() >= manySeats
 	if frugal {
 		percent = frugalGCPercent(heap[0].Value.Uint64(), host.RemoteSeats())
@@ -162,13 +174,13 @@ func frugalGCPercent(live uint64, seats int) int {
 
 // gcPercent allows garbage in proportion to what collecting costs. That grows with the part of the
 // heap that has pointers, which large values do not, and with the rate of allocation.
-func gcPercent(live, scanned uint64, rate float64, seats int, limit int64) int {
+func gcPercent(live, scanned uint64, rate float64, ceiling uint64, seats int, limit int64) int {
 	if live == 0 { // nothing is known before the first collection
 		return 100
 	}
 	period := max(leastGCPeriod.Seconds(), (float64(scanned)-smallScan/2)/scanRate)
 	// A heap that is small stays so, even in a burst: that may be a board working off a backlog.
-	most := min(max(cheapGarbage, 8*scanned+16*(max(scanned, smallScan)-smallScan)), mostGarbage)
+	most := min(max(cheapGarbage, 8*scanned+16*(max(scanned, smallScan)-smallScan)), ceiling)
 	garbage := max(min(live, cheapGarbage), uint64(min(rate*period, float64(most))))
 	if scanned >= 2*smallScan { // The parser alone takes a heap past smallScan for a moment.
 		garbage = max(garbage, 2*scanned)

@@ -31,8 +31,17 @@ func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 		{"a fleet's clients", 400 << 20, 400 << 20, 800e6, 0, server, 200},
 		{"large values", 400 << 20, 4 << 20, 200e6, 1, server, 50},
 	} {
-		if got := gcPercent(c.live, c.scanned, c.rate, c.seats, c.limit); got != c.want {
+		if got := gcPercent(c.live, c.scanned, c.rate, mostGarbage, c.seats, c.limit); got != c.want {
 			t.Errorf("%s: %d%%, want %d%%", c.name, got, c.want)
+		}
+	}
+}
+
+func TestABusyHostsHeapGrowsOverMinutes(t *testing.T) {
+	for worked, want := range map[time.Duration]int{0: 100, 3 * time.Minute: 300, time.Hour: 500} {
+		p := pacing{worked: worked}
+		if got := gcPercent(100<<20, 50<<20, 100e6, p.mostGarbage(), 60, 12<<30); got != want {
+			t.Errorf("after %v: %d%%, want %d%%", worked, got, want)
 		}
 	}
 }
