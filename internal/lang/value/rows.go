@@ -61,7 +61,7 @@ func skipFlat(kinds []Kind, data []byte, at int) int {
 			at += bits.TrailingZeros64(^word&highBits)/8 + 1
 		case (kind == KindString || kind == KindBytes) && word&0x80 == 0:
 			end := at + 1 + int(word&0x7f)
-			if end > len(data) || kind == KindString && (end-at > 8 || word&highBits != 0) && !isText(data[at+1:end]) {
+			if end > len(data) || kind == KindString && (end-at > 8 || (word&highBits)<<(uint(64-8*(end-at))&63) != 0) && !isText(data[at+1:end]) {
 				return 0
 			}
 			at = end
@@ -81,9 +81,7 @@ func isText(text []byte) bool {
 	var seen uint64
 	switch n := len(text); {
 	case n < 8:
-		for _, c := range text {
-			seen |= uint64(c)
-		}
+		seen = wire.KeyWord(wire.View(text))
 	case n <= 64:
 		seen = binary.LittleEndian.Uint64(text[n-8:])
 		for rest := text; len(rest) > 8; rest = rest[8:] {
