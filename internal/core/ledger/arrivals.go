@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -115,7 +114,14 @@ func (l *Ledger) keepArrivals() {
 	if a == nil || len(a.list) == 0 {
 		return
 	}
-	a.list = slices.DeleteFunc(a.list, func(c tailChunk) bool { return l.isDoneWith(&c) })
+	kept := 0
+	for i := range a.list { // slices.DeleteFunc would copy each chunk to ask about it.
+		if !l.isDoneWith(&a.list[i]) {
+			a.list[kept], kept = a.list[i], kept+1
+		}
+	}
+	clear(a.list[kept:])
+	a.list = a.list[:kept]
 	if a.packed != nil {
 		l.leavePacked(a)
 	}
