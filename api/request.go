@@ -211,6 +211,8 @@ type Recovery struct {
 	SecretKey string `json:"secret_key,omitempty"`
 	// KeepDevices keeps tokens other than owners', MQTT users and the broker's certificate working.
 	KeepDevices bool `json:"keep_devices,omitempty"`
+	// Prefer is "state" or "values". A remote holder's copy is refused without it if that has a large state only from before its last values.
+	Prefer string `json:"prefer,omitempty"`
 }
 
 // Forgo names a member that is away, so that the Body's upgrade does not wait for it.

@@ -1,6 +1,6 @@
 # Sealed positions
 
-**The decision.** A blind holder always has the program and state of one position of the log, and keeps them until it has those of a later one. A restore ends at the last such position, and lists what it leaves out.
+**The decision.** A blind holder always has the program and state of one position of the log, and keeps them until it has those of a later one. A restore can end at the last such position, and lists what it leaves out. It [asks first](#who-chooses), unless the end of the log has all that is to be had.
 
 ## The problem
 
@@ -27,22 +27,38 @@ The second option was only argued. The third was built first (`f3da4e88`), and l
 
 | Option | Verdict |
 |---|---|
-| **End at the last whole position** | Chosen. It is one true moment. It leaves out small values that the former restore kept, for as long as the blobs trail, and `errors` counts them. |
+| **End at the last whole position** | Chosen, as `--prefer state`. It is one true moment. It leaves out small values that the former restore kept, for as long as the blobs trail, and `errors` counts them. |
 | Skip the steps that name missing blobs, and let the new Body compute them again | It would lose nothing. But an entry leaves out the values that its own steps [have consumed](spent-values.md), so those are not in the log. |
 | Apply all, and take each large key back to its last form that is there | We chose it since it never gives less than before. That was a wrong guess: an older state beside later outputs [emits values again](bugs/restored-state-emits-twice.md), which is a wrong answer and not just a loss. |
 
 A first pass applies the whole log, and counts the keys of state whose blobs are missing. If the end is not whole, a second pass stops at the last position that is. `errors` gives the time that is left out, whether a deploy was in it, and the count of values for each input and source.
 
-A copy may have no whole position, if its first base is still being filled, a file has rotted, or `78350ae1` supplied it. The restore then ends at the last position with the program and the fewest missing keys, and drops those with a report, as that release did. So one rotten key does not cost a table that is changing beside it.
+A copy may have no whole position, if its first base is still being filled, a file has rotted, or `78350ae1` supplied it. `--prefer state` then ends at the last position with the program and the fewest missing keys, and drops those with a report, as that release did.
 
 **Cost.** A large value that waited at the position may be missing, also because the holder dropped it once its log had consumed it. It is reported as lost.
 A copy that `78350ae1` supplied keeps no earlier forms, so its last whole position can be as old as its base. A copy that is not whole at its end is read once more.
 
 The copy's format is unchanged. `recover` reads the file once more, to learn its blobs' names before it applies the entries. It also says the time of the last record, for any backup.
 
+## Who chooses
+
+At first every restore went back like that. We had thought only of a table whose newest form trails by seconds. But a key that is written once and never arrives, or rots, is absent from every earlier position too, so going back gained nothing and [cost all that followed](bugs/missing-key-rewinds-the-restore.md).
+
+| Default, all argued but the last | Verdict |
+|---|---|
+| Go back, and name a flag for the end | It loses small values that `78350ae1` restored, and a warning after the fact is easily missed. |
+| Go to the end, and name a flag for going back | It loses no more than that release, but deletes a whole table to keep its last few seconds. |
+| Go back only by some seconds, or if more bytes are gained than lost | A guess: only the owner knows whether the table or the alarm's last setting matters. |
+| Take back only the parts of the program that the missing key touches | It would keep both where they are unconnected. But one step or wave covers several components, and a deploy all of them, so two ledgers would have to be merged. A shared input would still need the choice. |
+| **Go to the end if no missing key has an earlier form in the copy, and otherwise refuse until told** | Chosen. No default drops anything that the release kept, or any state that the copy has. |
+
+The first pass records, for each missing key, whether some form of it was there before. The refusal gives both times and the components, and either answer leaves a report that names the other. The file is unchanged, so the owner can try both.
+
+**Cost.** A script that restores the copy of a home with a large state in flight needs `--prefer`, and a refusal has read the copy once in vain. `--prefer state` takes the fewest missing keys, so if a key has rotted it goes back to before that key was written, even when a table that began later is what the owner wanted.
+
 ## Evidence
 
-`bodylab sim --story sealed-copy-restores` rewrites 160 KiB of state a second behind an uplink of 80, among large deploys, bases and killed hosts. About once a second it restores the holder's disk.
+`bodylab sim --story sealed-copy-restores` rewrites 160 KiB of state a second behind an uplink of 80, among large deploys, bases and killed hosts. About once a second it restores the holder's disk, and answers `state` if it is asked.
 Each restore must have the program, and the pages of one and the same beat, none older than in an earlier restore. At the end the copy must advance. It found three faults in our first design, in 17 of 300 seeds:
 
 - We kept only the goals' blobs. A form that had arrived between two goals was dropped, so the copy went back in time. The simpler rule above replaced those sets.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -128,15 +129,19 @@ script "hold" {
   from  = texts
   start = ""
   next  = value
-  send  = previous == "" ? [] : [substr(previous, 0, 3)]
+  send  = [substr(previous, 0, 3)]
 }
-output "kept" { from = hold }
-output "seen" { from = hold }
+filter "said" {
+  from = hold
+  when = value != ""
+}
+output "kept" { from = said }
+output "taken" { from = hold }
 `
 
-// See journal/bugs/restored-state-emits-twice.md.
-func TestACopyThatLacksALargeStateRestoresAnEarlierPositionAndListsTheRest(t *testing.T) {
-	testkit.Long(t)
+// burnWithoutLargeState destroys a home whose script took these texts and then a large one, after which came the numbers 4 and 5.
+// It returns the arguments that restore the co-op's copy, which has no large value.
+func burnWithoutLargeState(t *testing.T, earlier ...string) (file string, flags []string) {
 	o := newOffice(t)
 	server, pi := pair(t)
 	server.Deploy(Read(t, Sums) + holding)
@@ -144,9 +149,11 @@ func TestACopyThatLacksALargeStateRestoresAnEarlierPositionAndListsTheRest(t *te
 	server.Await("a margin", Whole)
 	pi.Kill() // so that nothing is saved without the co-op
 	server.AwaitAway("pi")
-	sendText(server, Quote("one")+"\n"+Quote("two")+"\n")
+	for _, text := range earlier {
+		sendText(server, Quote(text)+"\n")
+	}
 	sendText(server, Quote("big"+strings.Repeat("g", 400_000))+"\n")
-	server.Do("recv", "seen", "--count", "2") // The large state is saved with the second.
+	server.Do("recv", "taken", "--count", strconv.Itoa(len(earlier)+1)) // The large state is saved with the last.
 	SendNumbers(t, server.Dir, 4, 5)
 	server.Kill()
 	o.Host.Stop()
@@ -154,14 +161,48 @@ func TestACopyThatLacksALargeStateRestoresAnEarlierPositionAndListsTheRest(t *te
 		Must(t, os.Remove(path))
 	}
 	o.Run()
-
-	file, heir := filepath.Join(t.TempDir(), "sealed"), Mains(t, "heir")
+	file = filepath.Join(t.TempDir(), "sealed")
 	Succeed(t, "backup", file, "--body", body, "--dir", o.Dir)
-	Succeed(t, recovering(heir, file, "--identity", key)...)
+	return file, []string{"--identity", key}
+}
+
+func requireReports(d *Device, count int, wanted ...string) {
+	d.T.Helper()
+	reports := d.Do("recv", "errors", "--count", strconv.Itoa(count))
+	for _, want := range wanted {
+		if !strings.Contains(reports, want) {
+			d.T.Errorf("the reports lack %q: %s", want, reports)
+		}
+	}
+}
+
+// See journal/bugs/restored-state-emits-twice.md and missing-key-rewinds-the-restore.md.
+func TestACopyWithAStateFromBeforeItsLastValuesGivesTheOneThatItsOwnerPrefers(t *testing.T) {
+	testkit.Long(t)
+	file, flags := burnWithoutLargeState(t, "one", "two")
+	heir := Mains(t, "heir")
+	Expect(t, 1, "drops 1 large key of state, such as that of hold", "", recovering(heir, file, flags...)...)
+	Expect(t, 2, "state or values", "", recovering(heir, file, append(flags, "--prefer", "both")...)...)
+	Succeed(t, recovering(heir, file, append(flags, "--prefer", "state")...)...)
 	heir.Run()
 	sendText(heir, Quote("six")+"\n"+Quote("end")+"\n")
 	receiveText(heir, Quote("one")+"\n"+Quote("two")+"\n"+Quote("six")+"\n")
-	if reports := heir.Do("recv", "errors", "--count", "2"); !strings.Contains(reports, "is left out") || !strings.Contains(reports, "lacks 2 values") {
-		t.Errorf("the reports are %s", reports)
-	}
+	requireReports(heir, 2, "is left out", "lacks 2 values", "--prefer values")
+
+	other := Mains(t, "other")
+	Succeed(t, recovering(other, file, append(flags, "--prefer", "values")...)...)
+	ReceiveSums(t, other.Run().Dir, 1, 5)
+	sendText(other, Quote("six")+"\n"+Quote("end")+"\n")
+	receiveText(other, Quote("one")+"\n"+Quote("two")+"\n"+Quote("six")+"\n")
+	requireReports(other, 2, "1 large keys of its state", "--prefer state")
+}
+
+// See journal/bugs/missing-key-rewinds-the-restore.md.
+func TestAKeyThatTheCopyHasInNoFormCostsNoOtherValue(t *testing.T) {
+	testkit.Long(t)
+	file, flags := burnWithoutLargeState(t)
+	heir := Mains(t, "heir")
+	Succeed(t, recovering(heir, file, flags...)...)
+	requireReports(heir.Run(), 2, "1 large keys of its state", "--prefer state")
+	ReceiveSums(t, heir.Dir, 1, 5)
 }

@@ -176,7 +176,7 @@ func (a *app) recover() *cobra.Command {
 	var e enrolling
 	var yes, keepDevices bool
 	var without []string
-	var identity string
+	var identity, prefer string
 	cmd := &cobra.Command{
 		Use: "recover [BACKUP]", Short: "Found a new Body from a backup, or from what this lone survivor has", Args: takes(0, 1),
 		Long: "Recover is for a Body whose majority is gone for good. The new Body has the old one's program, state\n" +
@@ -189,21 +189,27 @@ func (a *app) recover() *cobra.Command {
 			if len(args) == 0 {
 				return a.recoverSurvivor(cmd, &e, yes, keepDevices, without)
 			}
-			return a.recoverBackup(cmd.Context(), &e, args[0], identity, keepDevices)
+			return a.recoverBackup(cmd.Context(), &e, args[0], identity, api.Recovery{KeepDevices: keepDevices, Prefer: prefer})
 		},
 	}
 	e.flags(cmd)
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm that the old Body's majority is gone for good")
 	cmd.Flags().StringSliceVar(&without, "without", nil, "survivors that had more than this host, and are gone too")
 	cmd.Flags().StringVar(&identity, "identity", "", "the `file` of the private key that opens an encrypted backup; a member's folder also opens a remote holder's copy")
+	cmd.Flags().StringVar(&prefer, "prefer", "", "`state|values`: what to keep, if a remote holder's copy has a large state only from before its last values")
+	_ = cmd.RegisterFlagCompletionFunc("prefer", completeChoices(string(replica.PreferState), string(replica.PreferValues)))
 	cmd.Flags().BoolVar(&keepDevices, "keep-devices", false, "keep tokens other than owners', MQTT passwords and the broker's certificate working; not after a theft")
 	return cmd
 }
 
-func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity string, keepDevices bool) error {
+func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity string, recovery api.Recovery) error {
+	if err := replica.Preference(recovery.Prefer).Check(); err != nil {
+		return usageError{err}
+	}
 	if err := e.settle(); err != nil {
 		return err
 	}
+	recovery.Enrolment = e.Enrolment
 	keys := bucketKeys()
 	if info, err := os.Stat(identity); err == nil && info.IsDir() {
 		identity = filepath.Join(identity, hostdir.IdentityFolder, hostdir.KeyFile)
@@ -231,16 +237,16 @@ func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity s
 	}
 	err = a.enrol(e, "Recovered",
 		func(c *client.Client) (*api.Membership, error) {
-			recovery := api.Recovery{Enrolment: e.Enrolment, Backup: path, Identity: keys.Identity, KeepDevices: keepDevices}
+			recovery.Backup, recovery.Identity = path, keys.Identity
 			if place.IsURL(path) {
 				recovery.AccessKey, recovery.SecretKey = keys.Access, keys.Secret
 			}
 			return c.RecoverWith(ctx, recovery)
 		},
 		func(h *host.Host) (*api.Membership, error) {
-			return hostapi.Recover(ctx, h, e.Enrolment, file, keepDevices)
+			return hostapi.Recover(ctx, h, recovery, file)
 		})
-	return a.tellOfDevices(err, keepDevices)
+	return a.tellOfDevices(err, recovery.KeepDevices)
 }
 
 // tellOfDevices follows a recovery that ended with err.
@@ -388,7 +394,7 @@ func succeed(h *host.Host, old *view.View, enrolment api.Enrolment, keepDevices 
 	image.Lenient = len(seen) == 0
 	kept, err := keepBackup(h, image, old.Body)
 	if err == nil {
-		if heir, err = h.Succeed(h.Body(old.Body), enrolment.Name, enrolment.Offers, body.WithDevices(image, keepDevices)); heir == nil && kept != "" {
+		if heir, err = h.Succeed(h.Body(old.Body), enrolment.Name, enrolment.Offers, body.Inheritance{Image: image, Devices: keepDevices}); heir == nil && kept != "" {
 			err = errors.Join(err, os.Remove(kept))
 		}
 	}

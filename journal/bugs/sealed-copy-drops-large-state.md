@@ -6,6 +6,6 @@
 
 **Cause.** Each form of the table is a new blob, which trails its entry. The leader had the earlier one dropped once the holder's log had passed it, and gave up sending each as soon as it had a successor. The restore then deleted the key.
 
-**Fix.** The leader sends the state of one position to its end, and the holder keeps all earlier forms until then. The restore ends at the last position whose state has arrived, and reports what it leaves out. [Sealed positions](../sealed-positions.md) has the design.
+**Fix.** The leader sends the state of one position to its end, and the holder keeps all earlier forms until then. With `--prefer state`, which it asks about, the restore ends at the last position whose state has arrived, and reports what it leaves out. [Sealed positions](../sealed-positions.md) has the design.
 
 **Test.** `TestTheSealedCopyRestoresAtEveryMoment` fails with "page 0 is restored as of beat 0" with the former leader, and also with the former restore.

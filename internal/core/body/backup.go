@@ -140,15 +140,12 @@ func (m *Member) failBackups(reason string) {
 	}
 }
 
-// trusted is an ancestor whose devices' credentials the owner keeps.
-type trusted struct{ Image }
-
-// WithDevices returns an ancestor for Found whose devices' credentials go on working, if keep is set.
-func WithDevices(ancestor Image, keep bool) Image {
-	if keep {
-		return trusted{ancestor}
-	}
-	return ancestor
+// Inheritance is an ancestor for Found, with what the owner has chosen to keep of it.
+type Inheritance struct {
+	Image
+	// Devices has their credentials go on working.
+	Devices bool
+	Prefer  replica.Preference
 }
 
 // Found writes a new Body's first state into empty storage. With an ancestor, the new Body keeps
@@ -160,8 +157,8 @@ func Found(storage disk.Storage, tuning Tuning, founder view.Member, nonce uint6
 	}
 	tuning = tuning.WithDefaults()
 	founder.Newest = tuning.Newest
-	_, kept := ancestor.(trusted)
-	return replica.Found(storage, tuning.PieceBytes, record.Found{Nonce: nonce, Founder: founder, KeptDevices: kept}, now.UnixNano(), each)
+	chosen, _ := ancestor.(Inheritance)
+	return replica.Found(storage, tuning.PieceBytes, record.Found{Nonce: nonce, Founder: founder, KeptDevices: chosen.Devices}, now.UnixNano(), each, chosen.Prefer)
 }
 
 // Salvage returns everything that a stopped member's storage holds.

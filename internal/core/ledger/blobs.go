@@ -84,19 +84,20 @@ func (l *Ledger) put(f folder, key, value []byte) {
 	case doubtKeys:
 		ref, names = blob.First(value)
 	}
+	earlier := names && l.gaps != nil && l.hasHad(f, key)
 	l.keys.put(f, key, value)
 	if len(l.uses) > 0 {
 		l.endUse(f, wire.View(key), ref.ID)
 	}
 	if names {
 		l.beginUse(f, string(key), ref.ID, ref.Bytes())
+		l.gaps.begin(f, string(key), ref.ID, earlier)
 	}
 }
 
 func (l *Ledger) beginUse(f folder, key string, id blob.ID, bytes int) {
 	if _, begun := l.uses[f][key]; id.Size > 0 && !begun {
 		l.keys.put(usesFolder, useKey(f, key), wire.AppendUints(id.Append(nil), uint64(bytes)))
-		l.gaps.begin(f, key, id)
 		if l.countUse(f, key, id, l.Index) {
 			l.gained = append(l.gained, Use{id, l.Index, f.kind == stateKeys || f.kind == programKeys})
 		}

@@ -21,11 +21,11 @@ const salvageBytes = 64 << 20
 
 // Found writes a new Body's first state into empty storage. If ancestor is not nil, it visits
 // the keys and values of the Whole to start from.
-func Found(storage disk.Storage, pieceBytes int, found record.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*view.View, error) {
+func Found(storage disk.Storage, pieceBytes int, found record.Found, now int64, ancestor func(visit func(key, value []byte) bool) error, prefer Preference) (*view.View, error) {
 	if stored, _, err := storage.Log.Load(); err != nil || stored != nil {
 		return nil, errors.Join(errors.New("the storage already holds a Body"), err)
 	}
-	first, err := firstLedger(storage.State, blob.Files{Disk: storage.Blobs, PieceBytes: pieceBytes}, found, now, ancestor)
+	first, err := firstLedger(storage.State, blob.Files{Disk: storage.Blobs, PieceBytes: pieceBytes}, found, now, ancestor, prefer)
 	if err != nil {
 		return nil, err
 	}
@@ -62,11 +62,11 @@ func Disown(log disk.Log) error {
 	return appendNow(log, disk.Batch{Meta: m.append(nil, &witnesses)})
 }
 
-func firstLedger(state disk.State, files blob.Files, found record.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
+func firstLedger(state disk.State, files blob.Files, found record.Found, now int64, ancestor func(func(key, value []byte) bool) error, prefer Preference) (*ledger.Ledger, error) {
 	if ancestor == nil {
 		return ledger.New(state, 0, found, now)
 	}
-	tail := newSealedTail(state, files)
+	tail := newSealedTail(state, files, prefer)
 	err := restore(ancestor, tail)
 	if again := tail.secondAttempt(); err == nil && again != nil {
 		if tail, err = again, state.Write([]disk.Change{clearArea(0)}); err == nil {

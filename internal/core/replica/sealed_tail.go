@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -21,12 +23,35 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+// Preference says what the restore of a sealed copy keeps, if the log has gone past the last large state that arrived.
+// No position has both, since an older state beside later outputs would emit values again. See journal/sealed-positions.md.
+type Preference string
+
+// With neither, a restore prefers the values if no earlier position has any form of the missing keys, and otherwise fails with ErrUndecided.
+const (
+	// PreferState ends at the last position that lacks the fewest keys, which is none unless the copy has no whole one.
+	PreferState Preference = "state"
+	// PreferValues ends at the last position that has its program, and drops the keys that are missing there.
+	PreferValues Preference = "values"
+)
+
+// Check passes those and the empty one.
+func (p Preference) Check() error {
+	if p != "" && p != PreferState && p != PreferValues {
+		return fmt.Errorf("a restore can prefer %s or %s, not %q", PreferState, PreferValues, string(p))
+	}
+	return nil
+}
+
+// ErrUndecided is the error of a restore that needs a Preference.
+var ErrUndecided = errors.New("this copy can give a large state or the values that were saved after it, but not both")
+
 // sealedTail restores what follows the base in an unsealed copy: the names of its blobs, entries to apply, and then the blobs,
-// which open only with the hashes that those give. Entries may be ahead of their blobs. The restore then ends at the last position
-// whose program and state have arrived, since an older state beside later outputs would emit values again.
+// which open only with the hashes that those give. Entries may be ahead of their blobs, so the restore may end before the log does.
 type sealedTail struct {
-	state disk.State
-	files blob.Files
+	state  disk.State
+	files  blob.Files
+	prefer Preference
 	// restored gains the blobs that have been stored.
 	restored map[blob.ID]bool
 
@@ -40,13 +65,18 @@ type sealedTail struct {
 	secret seal.Secret
 	// needed has the blobs to store, once all entries are applied.
 	needed map[blob.ID]bool
-	// best is the last index at which the program was here and the fewest keys of state were missing, or 0.
-	// Those are none, unless the copy has no whole position.
-	best   uint64
-	fewest int
+	// latest is the last position at which the program was here, and fullest the last of those that lacked the fewest keys of state.
+	latest, fullest restorePoint
+	fewest          int
 	// No entry past until is applied. A first attempt has then shown the end of the log.
 	until uint64
 	end   *logEnd
+}
+
+// restorePoint is zero if there is none.
+type restorePoint struct {
+	index uint64
+	time  int64
 }
 
 type sealedAs struct {
@@ -58,13 +88,14 @@ type sealedAs struct {
 type logEnd struct {
 	time    int64
 	program ident.Hash
+	latest  restorePoint
 	// taken has how many values each input and source had brought.
 	taken map[string]uint64
 }
 
-func newSealedTail(state disk.State, files blob.Files) *sealedTail {
+func newSealedTail(state disk.State, files blob.Files, prefer Preference) *sealedTail {
 	return &sealedTail{
-		state: state, files: files, until: math.MaxUint64, fewest: math.MaxInt,
+		state: state, files: files, prefer: prefer, until: math.MaxUint64, fewest: math.MaxInt,
 		restored: map[blob.ID]bool{}, listed: map[blob.ID]bool{}, arrived: map[blob.ID]bool{}, named: map[blob.ID]sealedAs{},
 	}
 }
@@ -121,9 +152,21 @@ func (t *sealedTail) follow(gained []ledger.Use) {
 		t.secret = secret
 		t.ledger.WatchState(t.lacks)
 	}
-	if missing := t.ledger.MissingKeys(); missing <= t.fewest && !t.lacks(t.ledger.ProgramBlob()) {
-		t.best, t.fewest = t.ledger.Index, missing
+	if t.lacks(t.ledger.ProgramBlob()) {
+		return
 	}
+	t.latest = restorePoint{t.ledger.Index, t.ledger.Time}
+	if missing := t.ledger.MissingKeys(); missing <= t.fewest {
+		t.fullest, t.fewest = t.latest, missing
+	}
+}
+
+// chosen is the index at which the restore would end, of those so far, or 0.
+func (t *sealedTail) chosen() uint64 {
+	if t.prefer == PreferState {
+		return t.fullest.index
+	}
+	return t.latest.index
 }
 
 // lacks may be asked amid an entry that changes the secret.
@@ -140,7 +183,7 @@ func (t *sealedTail) lacks(id blob.ID) bool {
 }
 
 func (t *sealedTail) takeBlob(name blob.ID, sealed []byte) error {
-	if t.best != t.ledger.Index {
+	if t.chosen() != t.ledger.Index {
 		return nil
 	}
 	if t.needed == nil {
@@ -161,13 +204,13 @@ func (t *sealedTail) takeBlob(name blob.ID, sealed []byte) error {
 	return t.files.Put(blob.Blob{ID: as.id, Data: data})
 }
 
-// secondAttempt returns the tail for one, if this one has gone past its best position.
+// secondAttempt returns the tail for one, if this one has gone past its chosen position.
 func (t *sealedTail) secondAttempt() *sealedTail {
-	if t.best == 0 || t.best == t.ledger.Index {
+	if t.chosen() == 0 || t.chosen() == t.ledger.Index {
 		return nil
 	}
-	again := newSealedTail(t.state, t.files)
-	again.until, again.end = t.best, &logEnd{t.ledger.Time, t.ledger.View.Program, valuesTaken(t.ledger)}
+	again := newSealedTail(t.state, t.files, t.prefer)
+	again.until, again.end = t.chosen(), &logEnd{t.ledger.Time, t.ledger.View.Program, t.latest, valuesTaken(t.ledger)}
 	return again
 }
 
@@ -189,10 +232,25 @@ func (t *sealedTail) finish() (*ledger.Ledger, error) {
 	if t.ledger.ReportRejected(); t.end != nil {
 		t.reportLeftOut()
 	}
+	if t.fullest != t.latest {
+		if names := t.ledger.WithEarlierState(); t.prefer == "" && names != nil {
+			return nil, t.undecided(names)
+		}
+		t.ledger.ReportLoss("recover", "some large state had not reached the copy that this Body was recovered from, or was damaged there; "+
+			"`recover --prefer state` ends before that state was written, and leaves out all that was saved after "+ledger.Moment(t.fullest.time))
+	}
 	if err := checkpointNow(t.ledger, t.state); err != nil {
 		return nil, err
 	}
 	return ledger.Open(t.state, 0)
+}
+
+func (t *sealedTail) undecided(components []string) error {
+	return fmt.Errorf("%w, so nothing was restored. Run recover again with one of these; you can try each in a folder of its own.\n"+
+		"  --prefer state   goes back to %s, and leaves out all that was saved in the %v after that\n"+
+		"  --prefer values  keeps what was saved until %s, but drops %s of state, such as that of %s",
+		ErrUndecided, ledger.Moment(t.fullest.time), time.Duration(t.latest.time-t.fullest.time).Round(time.Millisecond),
+		ledger.Moment(t.latest.time), english.Plural(t.ledger.MissingKeys(), "large key", ""), strings.Join(components, ", "))
 }
 
 func (t *sealedTail) reportLeftOut() {
@@ -201,6 +259,9 @@ func (t *sealedTail) reportLeftOut() {
 		"so all that was saved from %s to %s is left out", ledger.Moment(l.Time), ledger.Moment(t.end.time))
 	if t.end.program != l.View.Program {
 		cause += ", including a deploy"
+	}
+	if t.end.latest != t.latest {
+		cause += "; `recover --prefer values` keeps what was saved until " + ledger.Moment(t.end.latest.time) + ", without the missing state"
 	}
 	l.ReportLoss("recover", cause)
 	taken := valuesTaken(l)

@@ -54,7 +54,7 @@ func (s *Server) routeHost() {
 		if err != nil {
 			return nil, err
 		}
-		return Recover(ctx, h, r.Enrolment, file, r.KeepDevices)
+		return Recover(ctx, h, r, file)
 	}))
 	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l api.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
 	s.routeResources()

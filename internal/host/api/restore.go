@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
@@ -13,11 +14,15 @@ import (
 var errCramps = api.Errorf(body.Rejected, "this restore would leave the disk nearly full, with too little room for the Bodies that this host has already; make room, or restore on another disk")
 
 // Recover is Found for a Body that starts from a backup of another.
-func Recover(ctx context.Context, h *host.Host, enrolment api.Enrolment, backup body.Image, keepDevices bool) (*api.Membership, error) {
+func Recover(ctx context.Context, h *host.Host, recovery api.Recovery, backup body.Image) (*api.Membership, error) {
+	prefer := replica.Preference(recovery.Prefer)
+	if err := prefer.Check(); err != nil {
+		return nil, api.Errorf(body.Rejected, "%v", err)
+	}
 	if len(h.Bodies()) > 0 {
 		backup = besideOthers{backup, h, access.LargestBody(ctx, h)}
 	}
-	return found(h, enrolment, body.WithDevices(backup, keepDevices))
+	return found(h, recovery.Enrolment, body.Inheritance{Image: backup, Devices: recovery.KeepDevices, Prefer: prefer})
 }
 
 // besideOthers is a backup whose restore fails before it cramps the host's other Bodies.

@@ -106,7 +106,7 @@ func Holder(t *testing.T) (*local.Facts, *peers.Set) {
 	m, set, env := Member()
 	env.Clock, m.Now, m.Key = time.Hour, time.Hour, ident.Key{1}
 	storage, founder := Storage(), view.Member{Name: "a", Key: m.Key, Offers: []string{view.Storage}, Newest: version.Newest}
-	v, err := replica.Found(storage, m.Tuning.PieceBytes, record.Found{Nonce: 1, Founder: founder}, 1, nil)
+	v, err := replica.Found(storage, m.Tuning.PieceBytes, record.Found{Nonce: 1, Founder: founder}, 1, nil, "")
 	testkit.Must(t, err)
 	m.SetView(v)
 	m.Self = view.Host{Member: v.Members[0].ID, Boot: 1}

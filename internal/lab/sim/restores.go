@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -103,15 +104,16 @@ type restorer struct {
 }
 
 // restore reads an image of the drive, and so leaves the run as it was.
-func (r *restorer) restore() (*ledger.Ledger, blob.Files, error) {
+func (r *restorer) restore(prefer replica.Preference) (*ledger.Ledger, blob.Files, error) {
 	image := &drive{files: r.remote.drive.image(), world: r.world, trimmed: r.remote.drive.trimmed}
 	sealed, err := body.SalvageSealed(*image.storage(), r.tuning)
 	if err != nil {
 		return nil, blob.Files{}, err
 	}
 	defer sealed.Close()
+	ancestor := body.Inheritance{Image: unsealed{sealed, r.opener}, Prefer: prefer}
 	heir := &drive{world: newWorld(timeline{&agenda{random: rand.New(rand.NewPCG(0, 0))}}, Config{}), steady: ms}
-	if _, err := body.Found(*heir.storage(), r.tuning, view.Member{Name: "heir"}, 1, time.Unix(0, 0), unsealed{sealed, r.opener}); err != nil {
+	if _, err := body.Found(*heir.storage(), r.tuning, view.Member{Name: "heir"}, 1, time.Unix(0, 0), ancestor); err != nil {
 		return nil, blob.Files{}, err
 	}
 	l, err := ledger.Open(heir, 0)
@@ -119,8 +121,12 @@ func (r *restorer) restore() (*ledger.Ledger, blob.Files, error) {
 }
 
 // check requires the program, and that the pages are those of the restored count's beat, and no older than in an earlier restore.
+// That holds for a restore that asks nothing, and for one whose owner answers that the state matters most.
 func (r *restorer) check() {
-	l, files, err := r.restore()
+	l, files, err := r.restore("")
+	if errors.Is(err, replica.ErrUndecided) {
+		l, files, err = r.restore(replica.PreferState)
+	}
 	if err != nil {
 		r.fail("%s: the sealed copy restores nothing: %v", history.Missing, err)
 		return
