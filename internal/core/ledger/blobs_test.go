@@ -124,6 +124,23 @@ func TestAWaitingBlobIsWidenedOnceItIsFetched(t *testing.T) {
 	want(t, r.expanded(p, r.Graph.Nodes[in].Inbox), "\x01"+text("a"))
 }
 
+// See journal/bugs/lost-run-counts-as-one.md.
+func TestEachWaitingValueOfALostBlobIsCounted(t *testing.T) {
+	r, p := newRig(t), &blob.Packer{PieceBytes: 12}
+	values := strings.Split(strings.Repeat("one two three ", 10), " ")
+	r.accept(r.send(r.open("", 1), 1, values...))
+	r.accept(r.step(r.passLarge(p, values...)))
+	tenure := r.View.Tenures["lamp"].ID
+	r.must(record.Command{Claim: &record.Claim{Component: "lamp", Tenure: tenure, Seq: 4}})
+	r.must(record.Command{Ack: &record.Ack{Component: "lamp", Reader: tenure, Seq: 4}})
+	if err := r.LoseBlobs(func(blob.ID) bool { return true }); err != nil {
+		t.Fatal(err)
+	}
+	if reports := strings.Join(r.values(graph.ErrorStream), ""); !strings.Contains(reports, "27 small values") || strings.Contains(reports, "large values") {
+		t.Errorf("the reports are %q", reports)
+	}
+}
+
 func TestABodyFromADiskThatLacksBlobsSaysWhatIsLost(t *testing.T) {
 	r, p := newRig(t), &blob.Packer{PieceBytes: 12}
 	r.sendLarge(p, r.open("", 1), 1, text("a"), text("b"))

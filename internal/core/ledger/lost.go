@@ -38,7 +38,7 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 		for _, key := range keys {
 			drop(key)
 		}
-		l.reportLost(c, len(keys), what)
+		l.reportLost(c, len(keys), "large "+what)
 	}
 	for c := range l.Accounts {
 		f := l.stateFolder(c, false)
@@ -50,10 +50,17 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 	}
 	for stream, flow := range l.Flows {
 		owner, values, doubts := l.Graph.Streams[stream].Owner, folder{chunkKeys, flow.ID}, folder{doubtKeys, flow.ID}
-		lose(owner, values, "values", func(key []byte) {
-			l.stockOf(stream).Lost = append(l.stockOf(stream).Lost, binary.BigEndian.Uint64(key))
+		var lasts []uint64
+		for _, key := range l.keysMissing(values, missing) {
+			lasts = append(lasts, binary.BigEndian.Uint64(key))
 			l.endUse(values, string(key), blob.ID{})
-		})
+		}
+		if lasts != nil {
+			large, small := l.countNamed(stream, lasts)
+			l.reportLost(owner, large, "large values")
+			l.reportLost(owner, small, "small values, which were stored together,")
+			l.stockOf(stream).Lost = append(l.stockOf(stream).Lost, lasts...)
+		}
 		lose(owner, doubts, "values in doubt", func(key []byte) { l.put(doubts, key, blob.Ref{}.AppendField(nil)) })
 	}
 	return l.err
@@ -68,9 +75,31 @@ func (l *Ledger) keysMissing(f folder, missing func(blob.ID) bool) (keys [][]byt
 	return keys
 }
 
+// countNamed counts the waiting values of the Refs that end at lasts, which ascend. Small ones share a Ref.
+func (l *Ledger) countNamed(stream int, lasts []uint64) (large, small int) {
+	for next := l.Gone(stream) + 1; next <= lasts[len(lasts)-1]; {
+		chunks := l.ReadAsWritten(stream, next, 1<<20, nil)
+		if len(chunks) == 0 {
+			break
+		}
+		for _, chunk := range chunks {
+			next = chunk.Last() + 1
+			if _, lost := slices.BinarySearch(lasts, chunk.Last()); !lost {
+				continue
+			}
+			if ref, _ := blob.First(chunk.Values); ref.Run > 0 {
+				small += chunk.Count
+			} else {
+				large++
+			}
+		}
+	}
+	return large, small
+}
+
 func (l *Ledger) reportLost(c, count int, what string) {
 	if count > 0 && c != graph.None {
-		l.ReportLoss(l.Graph.Components[c].Name, fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from", count, what))
+		l.ReportLoss(l.Graph.Components[c].Name, fmt.Sprintf("%d %s had not reached the copy that this Body was recovered from", count, what))
 	}
 }
 

@@ -29,6 +29,17 @@ import (
 // ErrMalformed is returned for bytes that are not the binary form of a value of the type.
 var ErrMalformed = errors.New("malformed value")
 
+// ErrMissing is returned for no bytes at all, which is how a Body keeps the place of a value that it has given up.
+var ErrMissing = errors.New("the value is missing, because a recovery lacked it or a deploy could not convert it")
+
+// explain gives the reason why data could not be read.
+func explain(err error, data []byte) error {
+	if len(data) == 0 {
+		return ErrMissing
+	}
+	return err
+}
+
 // Append appends the binary form of v, which must have type t.
 func (t *Type) Append(dst []byte, v Value) []byte {
 	switch t.kind {
@@ -128,7 +139,7 @@ func (t *Type) DecodeWithin(arena *Arena, data []byte, items int) (Value, error)
 	r := reader{rest: data, arena: arena, items: MaxItems - items}
 	v := r.value(t)
 	if err := r.finish(); err != nil {
-		return Value{}, err
+		return Value{}, explain(err, data)
 	}
 	return v, nil
 }

@@ -56,7 +56,7 @@ func (t *Type) ToJSONWithin(dst, data []byte, bytes int) ([]byte, error) {
 		return dst, ErrLongJSON
 	}
 	if err := p.in.finish(); err != nil {
-		return dst, err
+		return dst, explain(err, data)
 	}
 	return p.out, nil
 }
