@@ -33,6 +33,6 @@ We closed this as a limit, and deleted its marked test. A review (by a model) no
 **Fix.** From version 7, a brief sender stores when it was last used. The leader forgets none within five minutes of that, and still keeps the latest 70,000 for any time. While 250,000 are that young, a new one is refused, and a repeat is still served.
 Keeping those times in the leader's memory would have needed no new field. But each election would start the five minutes again, so a Body with frequent ones would forget nothing, and soon refuse all.
 
-**Cost.** A Body takes about 830 new keys a second for longer than five minutes. Its stored keys can be 3.6 times as many as before.
+**Cost.** A Body takes about 830 new keys a second for longer than five minutes. Its stored keys can be 3.6 times as many as before. That cap [proved a bug of its own](keys-shut-out-every-client.md).
 
 **Test.** `TestAYoungKeyOutlastsAnyNumberOfOthers` failed before.

@@ -8,18 +8,46 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // keptSenders is how many shelved senders of each pool a Body remembers.
 var keptSenders = [...]int{judge.AnonymousPool: 65_536, judge.LastingPool: judge.MaxNamedSenders, judge.BriefPool: 70_000}
 
-// A brief name outlasts its last use by keyLife, however many follow it. While mostKeys are that young, no new one is taken.
-const keyLife, mostKeys = 5 * time.Minute, 250_000
+// A brief name outlasts its last use by keyLife, however many follow it. See journal/bugs/keys-shut-out-every-client.md.
+const keyLife = 5 * time.Minute
 
-func (l *Leader) markKeyed(open *record.OpenSender) {
-	open.Keyed = l.speculative.View.Version >= record.KeyedSince && l.speculative.IsBrief(open.Name)
-	open.OnlyKnown = open.Keyed && l.speculative.Shelved[judge.BriefPool] >= mostKeys
+// A Body has room for as many as would fill a quarter of its limit, at up to keyBytes each, and for at least leastKeyRoom.
+const keyBytes, leastKeyRoom = 512, 250_000
+
+// keyShares counts the brief names that each credential has opened since a time at most keyLife ago.
+type keyShares struct {
+	since  time.Duration
+	opened map[view.Credential]int64
+}
+
+// markKeyed refuses a new name only while the room is full, and only to a caller that has had an equal share of it.
+func (l *Leader) markKeyed(open *record.OpenSender, by *service.Caller) {
+	open.Keyed, open.OnlyKnown = l.speculative.View.Version >= record.KeyedSince && l.speculative.IsBrief(open.Name), false
+	if !open.Keyed {
+		return
+	}
+	shares := &l.keyShares
+	if shares.opened == nil || l.member.Now-shares.since >= keyLife {
+		*shares = keyShares{l.member.Now, map[view.Credential]int64{}}
+	}
+	var who view.Credential
+	if by != nil {
+		who = by.Credential
+	}
+	if kept, had := int64(l.speculative.Shelved[judge.BriefPool]), shares.opened[who]; kept >= leastKeyRoom && had > 0 {
+		room := max(l.storage.LimitNow(l.saved.View)/4/keyBytes, leastKeyRoom)
+		open.OnlyKnown = kept >= room && had >= room/int64(len(shares.opened))
+	}
+	if !open.OnlyKnown {
+		shares.opened[who]++
+	}
 }
 
 // forgettable returns the oldest shelved senders of a pool, unless the last of them is too young.

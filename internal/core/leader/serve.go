@@ -211,7 +211,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 	}
 	if command.OpenSender != nil {
 		command.OpenSender.Shelved, command.OpenSender.By = true, l.signer(by, command.OpenSender.Input)
-		l.markKeyed(command.OpenSender)
+		l.markKeyed(command.OpenSender, by)
 	}
 	if command.Retire != nil && !command.Retire.Strand {
 		if rejection := l.checkRetire(command.Retire.Name); rejection != nil {

@@ -21,6 +21,7 @@ type upkeep struct {
 	forgetting bool
 	// keysKeptUntil is when to look again at brief senders that were too young for that.
 	keysKeptUntil time.Duration
+	keyShares     keyShares
 	// toldOfDispute is set once this term has reported one, and savedDispute once that is saved.
 	toldOfDispute, savedDispute bool
 	// toldOfLoss is set once this term has reported a lost write.
