@@ -107,7 +107,6 @@ func TestBlobsOutlastDamageBackupsAndRecovery(t *testing.T) {
 	if got := Succeed(t, "recv", "kept", "--count", "2", "--dir", k.Dir("host2")); got != Frame(1)+Frame(3) {
 		t.Errorf("without the second frame, %d bytes came", len(got))
 	}
-	Expect(t, 0, "a recovery lacked it", "", "recv", "errors", "--count", "1", "--dir", k.Dir("host2"))
 }
 
 func TestALargeResultAndALargePresentValueAreBlobs(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Cost.** A restore reads a stream's backlog as far as its last lost value.
 
-**Tests.** `TestEachWaitingValueOfALostBlobIsCounted` and the last check of `TestBlobsOutlastDamageBackupsAndRecovery` failed before.
+**Tests.** `TestEachWaitingValueOfALostBlobIsCounted` and `TestAValueThatWasGivenUpIsMissingAndNotMalformed` fail without it.
