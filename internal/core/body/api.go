@@ -168,7 +168,8 @@ func (m *Member) Mending() bool {
 	if l := m.leader; l != nil {
 		return l.Mending()
 	}
-	return m.local.Active() && !m.streamClient.welcomed
+	v := m.View()
+	return m.local.Active() && (!m.streamClient.welcomed || len(v.Holders.Outgoing)+len(v.Parting) > 0)
 }
 
 // awaited reports whether nothing can be saved without this member's replica.
