@@ -60,7 +60,8 @@ func (s *Set) Up(key ident.Key, opening Opening) {
 		s.ReviewBlind(p)
 	}
 	if p != nil && !p.Up {
-		p.Up, p.MustGreet, p.ToldView = true, true, false
+		p.Up, p.ToldView = true, false
+		p.GreetAtOnce() // No entries are ahead on a new session, and a request for votes must not overtake the greeting.
 		p.opening, p.Heard = opening.Ours, opening.Theirs
 	}
 	if p != nil && p.Boot == 0 {
