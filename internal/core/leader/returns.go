@@ -15,7 +15,11 @@ import (
 // drainSlack is how long a drain may take to show after its plan, and its last values to be read.
 const drainSlack = 500 * time.Millisecond
 
-// returns decides which replicas wait for a backlog to go.
+// Even without a backlog, the Bodies that are down go before the snapshots of sixty that are not. Those follow
+// after copyDelay, each at its own part of copySpread. See journal/return-order.md.
+const copyDelay, copySpread = time.Second, 3 * time.Second
+
+// returns decides which replicas wait, unless commits need them.
 type returns struct {
 	postponed   []uint64
 	drainsUntil time.Duration
@@ -33,16 +37,27 @@ func (l *Leader) ReviewReturns() {
 	if m.Condition.Shared && (l.paths.Draining() || l.maySoonPlace() || l.readsForwarded()) {
 		l.drainsUntil = m.Now + drainSlack
 	}
-	if !l.drains() && len(l.postponed) == 0 {
+	if !m.Condition.Shared && len(l.postponed) == 0 {
 		return
 	}
 	l.postponed = l.postponed[:0]
 	for _, p := range l.peers.All {
-		if p.ReplicaID != 0 && !m.Due(min(l.drainsUntil, p.GreetedAt+timing.PostponeTime)) {
+		if p.ReplicaID != 0 && !m.Due(l.catchUpAt(p)) {
 			l.postponed = append(l.postponed, p.ReplicaID)
 		}
 	}
 	m.Replica.Postpone(l.postponed)
+}
+
+// catchUpAt is when a peer's replica may have a snapshot. One without state, which may be replacing a lost disk, waits only for a backlog.
+func (l *Leader) catchUpAt(p *peers.Peer) (at time.Duration) {
+	if l.member.Condition.Shared && !p.Greeting.Installing {
+		at = p.GreetedAt + copyDelay + l.ownPartOf(copySpread)
+	}
+	if l.drains() && l.saved.StoredBytes() > int64(l.member.Tuning.ChunkBytes) {
+		at = max(at, min(l.drainsUntil, p.GreetedAt+timing.PostponeTime))
+	}
+	return at
 }
 
 // maySoonPlace reports whether some components have no host, while a member is back that the saved plan does not have yet.

@@ -51,12 +51,12 @@ func (r *Replica) mayShortcut(next uint64) bool {
 // NoteDispute says whether the holders' contents differ, and none is known to be right. Followers then catch up from the log while that lasts.
 func (r *Replica) NoteDispute(disputed bool) { r.disputed = disputed }
 
-// Postpone names the followers that should not begin to catch up yet, because most of what is stored is about to go.
+// Postpone names the followers that should not be sent a snapshot yet, unless commits wait for them.
 func (r *Replica) Postpone(replicaIDs []uint64) { r.postponed = append(r.postponed[:0], replicaIDs...) }
 
 // postpones reports whether a snapshot for a follower must wait. Raft asks again with each heartbeat.
 func (r *Replica) postpones(replicaID uint64) bool {
-	return slices.Contains(r.postponed, replicaID) && r.commitsWithout(replicaID) && r.ledger.StoredBytes() > int64(r.ChunkBytes)
+	return slices.Contains(r.postponed, replicaID) && r.commitsWithout(replicaID)
 }
 
 // PostponeApplying has a follower only sync and acknowledge entries. It still applies what would take too much memory or disk.

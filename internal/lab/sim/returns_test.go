@@ -105,3 +105,41 @@ func TestASharedHostWhoseDiskOpensSlowlyCostsOnePlan(t *testing.T) {
 		}
 	}
 }
+
+// timeCopy is how long a holder that nothing needs waits for its snapshot, once it has greeted a leader.
+func timeCopy(w *world) (waited time.Duration, played bool) {
+	m := w.follower()
+	on, end := w.kill(m), w.surge(3000)
+	w.wait(4 * time.Second)
+	if end(); len(w.newest.Plan.Refusals) > 0 {
+		on()
+		return 0, false
+	}
+	last, began := m.drive.entries[len(m.drive.entries)-1].Index, w.now
+	on()
+	w.await("the replica to catch up", 6*time.Second, func() bool {
+		return len(m.drive.entries) == 0 || m.drive.entries[len(m.drive.entries)-1].Index > last
+	})
+	return w.now - began, true
+}
+
+func TestASharedHostsCopiesThatNobodyNeedsLetOtherBodiesGoFirst(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		for seed, played := uint64(0), false; !played; seed++ {
+			result := scripted(3, func(w *world) {
+				w.light, w.shared, w.tuning = true, shared, body.Tuning{ChunkBytes: 16 << 10}
+			}, func(w *world) {
+				var waited time.Duration
+				if waited, played = timeCopy(w); played && waited > time.Second != shared {
+					w.fail("the copy came after %v, and the host is shared: %v", waited, shared)
+				}
+				w.unload()
+				w.settle()
+			})(seed)
+			if result.Failure != "" || seed > 100 {
+				t.Fatalf("seed %d: %s", seed, result.Failure)
+			}
+		}
+	}
+}
