@@ -37,7 +37,7 @@ func (l *Leader) ShouldResign() bool {
 		return p.Greeting.Priority > priority && (priority < msg.Modest || p.Greeting.Lag < lag.Slow && m.Due(p.SettledAt()))
 	}
 	// A hand-over can fail, as when the last entries are still on their way. The Body is served before the next.
-	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt) && (m.Condition.Leaving || l.rested())) {
+	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt) && (m.Condition.Leaving || l.rested() && !l.justElected())) {
 		l.peers.YieldsAt = m.Now + timing.SteadyTime
 		return true
 	}
