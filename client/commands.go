@@ -79,7 +79,7 @@ func (c *Client) invite(ctx context.Context, ttl time.Duration, request api.Invi
 	if ttl != 0 {
 		request.TTL = ttl.String()
 	}
-	return fetch[api.Invitation](ctx, c, http.MethodPost, "/v1/invite", request)
+	return fetch[api.Invitation](ctx, c, http.MethodPost, invitePath, request)
 }
 
 // Remove retires a member, and waits until it has left. Shrink accepts that fewer than three

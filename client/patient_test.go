@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -54,6 +57,46 @@ func TestASingleRequestWaitsForItsOnlyHostToGreet(t *testing.T) {
 			_, err := c.Status(t.Context())
 			if (err == nil) != (test.failure == "") || err != nil && !strings.Contains(err.Error(), test.failure) || time.Since(began) > test.within {
 				t.Errorf("%+v: after %v: %v", test, time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestOnlyAQuestionOrAnInviteMovesOnFromAHostThatFallsAsleep(t *testing.T) {
+	sleeper, sleepersKey := newHostKey(t)
+	other, othersKey := newHostKey(t)
+	for name, ask := range map[string]func(context.Context, *Client) error{
+		"status": func(ctx context.Context, c *Client) error { _, err := c.Status(ctx); return err },
+		"invite": func(ctx context.Context, c *Client) error { _, err := c.Invite(ctx, 0); return err },
+		"remove": func(ctx context.Context, c *Client) error { return c.Remove(ctx, "pi", false) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var asleep atomic.Bool
+			c := newClient(Options{Token: "token", Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr == "sleeper:1" && asleep.Swap(true) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				near, far := net.Pipe()
+				go func() {
+					defer far.Close()
+					certificate := map[string]tls.Certificate{"sleeper:1": sleeper, "other:1": other}[addr]
+					secure := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
+					if _, err := secure.Read(make([]byte, 4096)); err == nil && addr == "other:1" {
+						_, _ = secure.Write([]byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")) // the client fails too
+					}
+					_, _ = io.Copy(io.Discard, secure)
+				}()
+				return near, nil
+			}})
+			defer c.Close()
+			c.home = target{addr: "sleeper:1", key: sleepersKey}
+			c.learn([]api.Contact{{Key: othersKey, Addrs: []string{"other:1"}}})
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			err := ask(ctx, c)
+			if failure, _ := errors.AsType[*api.Error](err); name == "remove" && (failure == nil || !failure.Unsure) || name != "remove" && err != nil {
+				t.Errorf("%s ended with %v", name, err)
 			}
 		})
 	}

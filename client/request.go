@@ -77,7 +77,7 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		}
 		others := slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t.key == conn.target.key })
 		// Any member can answer a question, but only the one that was asked knows how a command went.
-		impatient := method == http.MethodGet && len(others) > 0
+		impatient := repeatable(method, path) && len(others) > 0
 		err = c.requestOn(ctx, conn, impatient, method, path, content, read)
 		var failure *api.Error
 		if !errors.As(err, &failure) || failure.Unsure {
@@ -96,6 +96,11 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		refusal = cmp.Or(refusal, err)
 	}
 }
+
+const invitePath = "/v1/invite"
+
+// repeatable is so for a question, and for an invite: one whose code nobody has received lets nobody in, and expires.
+func repeatable(method, path string) bool { return method == http.MethodGet || path == invitePath }
 
 type dialled struct {
 	net.Conn
@@ -165,7 +170,7 @@ func (c *Client) requestOn(ctx context.Context, conn dialled, impatient bool, me
 	}
 	if err != nil {
 		reason := fmt.Sprintf("no answer from %s: %v", conn.target.addr, cmp.Or(context.Cause(ctx), err))
-		return &api.Error{Code: service.Unavailable, Reason: reason, Unsure: method != http.MethodGet}
+		return &api.Error{Code: service.Unavailable, Reason: reason, Unsure: !impatient && method != http.MethodGet}
 	}
 	if read == nil {
 		return nil
