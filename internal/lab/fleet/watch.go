@@ -43,6 +43,7 @@ func (h *household) watch(ctx context.Context) {
 		if err != nil {
 			return
 		}
+		h.checker.Tick(at) // which counts the excused outputs that were late
 		h.repair(ctx, at, &tasks)
 		outlook, live := h.foresee(at, i == 0)
 		next := times[i+1] - skew

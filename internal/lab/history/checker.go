@@ -70,10 +70,13 @@ type Summary struct {
 	Queries  int64 `json:"queries,omitempty"`
 	Traces   int64 `json:"traces,omitempty"`
 	Restores int64 `json:"restores,omitempty"`
-	// HeldBehind counts the outputs that were excused from a recovery only because a source may wait behind another's stuck values.
+	// BehindState counts the outputs that were excused from a recovery only because a source shares a state with another's stuck values,
+	// and BehindStateLate those of them that were then seen to be late. See journal/bugs/other-sources-wait-at-a-meeting.md.
+	BehindState     int64 `json:"behind_state,omitempty"`
+	BehindStateLate int64 `json:"behind_state_late,omitempty"`
+	// HeldBehind and HeldLate count the same where the two share only a connection, unless the Checker was told to TimeHeld.
 	HeldBehind int64 `json:"held_behind,omitempty"`
-	// HeldLate counts those of them that were then seen to be late. That is a known miss: see journal/bugs/other-sources-wait-at-a-meeting.md.
-	HeldLate int64 `json:"held_late,omitempty"`
+	HeldLate   int64 `json:"held_late,omitempty"`
 
 	Violations int64 `json:"violations"`
 	// ByRule counts them all, of which First lists some.
@@ -213,6 +216,8 @@ func (s *Summary) Add(other Summary) {
 	s.Queries += other.Queries
 	s.Traces += other.Traces
 	s.Restores += other.Restores
+	s.BehindState += other.BehindState
+	s.BehindStateLate += other.BehindStateLate
 	s.HeldBehind += other.HeldBehind
 	s.HeldLate += other.HeldLate
 	s.Violations += other.Violations

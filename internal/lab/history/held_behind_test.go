@@ -8,16 +8,23 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
+// sharedStory has a host that lacks only a display.
+func sharedStory(t *testing.T, shape workload.Shape, seed uint64) *story {
+	s := newStory(t, shape, seed, 80)
+	s.Offers("blind", "storage", "sensor")
+	return s
+}
+
 func TestRecoveriesThatAreExcusedForAnotherSourceAreCounted(t *testing.T) {
 	count := func(shape workload.Shape, host string) (held int64) {
-		for seed := range uint64(300) {
-			s := newStory(t, shape, seed, 40)
+		for seed := range uint64(100) {
+			s := sharedStory(t, shape, seed)
 			s.Disturbed(0, []string{host})
-			held += s.Summary().HeldBehind
+			held += s.Summary().HeldBehind + s.Summary().BehindState
 		}
 		return held
 	}
-	some, whole, apart := count(workload.Mixed, "disk"), count(workload.Mixed, "all"), count(workload.Reference, "disk")
+	some, whole, apart := count(workload.Mixed, "blind"), count(workload.Mixed, "all"), count(workload.Reference, "blind")
 	if t.Log(some, "in mixed programs"); some == 0 || whole != 0 || apart != 0 {
 		t.Errorf("it counts %d where every component has a host, and %d where no paths meet", whole, apart)
 	}
@@ -25,9 +32,9 @@ func TestRecoveriesThatAreExcusedForAnotherSourceAreCounted(t *testing.T) {
 
 func TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate(t *testing.T) {
 	count := func(flowing bool) (total history.Summary) {
-		for seed := range uint64(300) {
-			s := newStory(t, workload.Mixed, seed, 40)
-			if s.Disturbed(0, []string{"disk"}); s.Summary().HeldBehind == 0 {
+		for seed := range uint64(100) {
+			s := sharedStory(t, workload.Mixed, seed)
+			if s.Disturbed(0, []string{"blind"}); s.Summary().HeldBehind+s.Summary().BehindState == 0 {
 				continue
 			}
 			s.now = history.RecoveryLimit - time.Second
@@ -45,22 +52,26 @@ func TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate(t *testing.T) {
 		}
 		return total
 	}
-	if stuck := count(false); stuck.HeldLate == 0 || stuck.HeldLate != stuck.HeldBehind {
+	stuck := count(false)
+	if stuck.HeldLate == 0 || stuck.HeldLate != stuck.HeldBehind {
 		t.Errorf("%d of %d outputs that delivered nothing count as late", stuck.HeldLate, stuck.HeldBehind)
 	}
-	if flowing := count(true); flowing.HeldLate != 0 {
-		t.Errorf("%d outputs that delivered in time count as late", flowing.HeldLate)
+	if stuck.BehindStateLate == 0 || stuck.BehindStateLate != stuck.BehindState {
+		t.Errorf("%d of %d outputs behind a state that delivered nothing count as late", stuck.BehindStateLate, stuck.BehindState)
+	}
+	if flowing := count(true); flowing.HeldLate+flowing.BehindStateLate != 0 {
+		t.Errorf("%d outputs that delivered in time count as late", flowing.HeldLate+flowing.BehindStateLate)
 	}
 }
 
 func TestAWaitBehindAnotherSourceCanBeHeldToTheLimit(t *testing.T) {
 	late := func(strict bool) (total history.Summary) {
 		for seed := range uint64(100) {
-			s := newStory(t, workload.Mixed, seed, 40)
+			s := sharedStory(t, workload.Mixed, seed)
 			if strict {
 				s.TimeHeld()
 			}
-			s.Disturbed(0, []string{"disk"})
+			s.Disturbed(0, []string{"blind"})
 			s.now = history.RecoveryLimit - time.Second
 			for range 100 {
 				for sender := range s.senders {
@@ -80,10 +91,10 @@ func TestAWaitBehindAnotherSourceCanBeHeldToTheLimit(t *testing.T) {
 func TestLateOutputsBehindAnotherSourceAreToldApart(t *testing.T) {
 	var some int
 	for seed := range uint64(100) {
-		lax, strict := newStory(t, workload.Mixed, seed, 40), newStory(t, workload.Mixed, seed, 40)
+		lax, strict := sharedStory(t, workload.Mixed, seed), sharedStory(t, workload.Mixed, seed)
 		strict.TimeHeld()
-		others, none := lax.Disturbed(0, []string{"disk"}).Late(history.RecoveryLimit)
-		recovery := strict.Measure(0, []string{"disk"})
+		others, none := lax.Disturbed(0, []string{"blind"}).Late(history.RecoveryLimit)
+		recovery := strict.Measure(0, []string{"blind"})
 		all, behind := recovery.Late(history.RecoveryLimit)
 		if some += behind; none != 0 || all != others+behind || int64(behind) != lax.Summary().HeldBehind {
 			t.Errorf("seed %d: %d of %d are behind, where %d are timed anyway and %d are not", seed, behind, all, others, lax.Summary().HeldBehind)

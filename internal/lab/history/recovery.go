@@ -38,10 +38,10 @@ type Recovery struct {
 	// flowed holds how long each output took that has flowed, and behind marks those that TimeHeld alone has it wait for.
 	flowed map[*output]time.Duration
 	behind map[*output]bool
-	// held, unless nil, follows the outputs that only another source's stuck values can hold up. It has knownMiss set,
-	// so a late one is counted, and is no violation.
-	held      *Recovery
-	knownMiss bool
+	// held, unless nil, follows the outputs that only another source's stuck values can hold up. A late one there
+	// is no violation, and adds to its count in excused.
+	held    *Recovery
+	excused map[*output]*int64
 }
 
 // Disturbed records that the Body changed just now, that a majority is left, and that the hosts
@@ -72,16 +72,20 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 	// A lane has a copy of its route, whose first stage belongs to no other.
 	stopped := map[*workload.Stage]bool{}
 	for _, o := range c.outputs {
-		routes := stoppedRoutes(o.oracle.Routes, unplaceable)
+		routes := stoppedRoutes(o.oracle.Routes, unplaceable, anyConnection)
 		for route := range routes {
 			stopped[route.Stages[0]] = true
 		}
 		switch {
 		case len(routes) < len(o.oracle.Routes) || !anyInputRunsWhole(o.oracle.Routes, unplaceable):
+		case len(StoppedRoutes(c.program, o.oracle.Routes, unplaceable)) == len(o.oracle.Routes):
+			c.summary.BehindState++
+			r.followHeld(o, &c.summary.BehindStateLate)
 		case c.timesHeld && !o.stalled:
 			r.waiting[o], r.behind[o] = 0, true
 		case limited:
-			r.followHeld(o)
+			c.summary.HeldBehind++
+			r.followHeld(o, &c.summary.HeldLate)
 		}
 	}
 	for _, s := range c.senders {
@@ -96,21 +100,21 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 	return r
 }
 
-// TimeHeld has an output recover even if all its routes can be held up by another source's stuck values. Promise 3 says that
-// "values from other sources pass those that are stuck". Otherwise a late one only counts as HeldLate.
+// TimeHeld has an output recover even if each of its routes shares a connection, but no state, with another source's stuck values.
+// That holds from version 7, until a deploy. Otherwise a late one only counts as HeldLate.
 func (c *Checker) TimeHeld() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.timesHeld = true
 }
 
-func (r *Recovery) followHeld(o *output) {
+func (r *Recovery) followHeld(o *output, late *int64) {
 	if r.held == nil {
 		r.held = r.checker.newRecovery(r.since, true)
-		r.held.knownMiss = true
+		r.held.excused = map[*output]*int64{}
 	}
-	if r.checker.summary.HeldBehind++; !o.stalled {
-		r.held.waiting[o] = 0
+	if !o.stalled {
+		r.held.waiting[o], r.held.excused[o] = 0, late
 	}
 }
 
@@ -259,8 +263,8 @@ func (r *Recovery) judge(o *output, now time.Duration) {
 
 func (r *Recovery) miss(o *output, now time.Duration) {
 	r.waiting[o], r.missed = judged, true
-	if r.knownMiss {
-		r.checker.summary.HeldLate++
+	if late := r.excused[o]; late != nil {
+		*late++
 		return
 	}
 	r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",

@@ -1,6 +1,9 @@
 package workload
 
 import (
+	"math/big"
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
@@ -29,4 +32,24 @@ func (p *Program) findPassing() {
 	for _, c := range shape.Undecided(shapes) {
 		p.passing = append(p.passing, p.Components[c].Name)
 	}
+	inputs := make([]big.Int, len(shapes))
+	for c, bypass := range shape.Bypasses(shapes) {
+		meets := false
+		for _, from := range p.Components[c].From {
+			meets = meets || new(big.Int).And(&inputs[c], &inputs[from]).Sign() != 0
+			inputs[c].Or(&inputs[c], &inputs[from])
+		}
+		if p.Components[c].Kind == Input {
+			inputs[c].SetBit(&inputs[c], c, 1)
+		}
+		p.mixed, p.meets = append(p.mixed, bypass.Mixed), append(p.meets, meets)
+	}
+}
+
+// LetsPass reports whether the component at this position is a join that says so.
+func (p *Program) LetsPass(c int) bool { return slices.Contains(p.passing, p.Components[c].Name) }
+
+// mayBeSkimmed reports whether a later meeting may take one source's values of a component from behind another's, if no fold comes between.
+func (p *Program) mayBeSkimmed(c int) bool {
+	return p.mixed != nil && p.mixed[c] && p.Components[c].Kind != Fold
 }

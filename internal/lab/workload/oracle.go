@@ -27,7 +27,7 @@ type Route struct {
 type Stage struct {
 	// Component is the position in Program.Components.
 	Component int
-	// Whole is set if everything that the component emits reaches the output this way.
+	// Whole is set if everything that the component emits reaches the output this way, and in its order.
 	// Count is then the sequence number of the last value that it emitted.
 	Whole bool
 	maps  bool
@@ -50,17 +50,18 @@ type foldState struct{ count, hash uint32 }
 // Oracle returns a fresh calculation of the output at this position.
 func (p *Program) Oracle(output int) *Oracle {
 	o := &Oracle{byID: map[int64]*Route{}}
-	o.unfold(p, output, nil, true)
+	o.unfold(p, output, nil, true, false)
 	return o
 }
 
-func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole bool) {
-	c := &p.Components[at]
+// unfold adds the routes through a component. beforeMeeting is set if only components without state lead from it to a meeting.
+func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole, beforeMeeting bool) {
+	c, skimmed := &p.Components[at], beforeMeeting && p.mayBeSkimmed(at)
 	if len(o.room) == 0 {
 		o.room = make([]Stage, 8)
 	}
 	stage := &o.room[0]
-	o.room, *stage = o.room[1:], Stage{Component: at, Whole: whole, maps: c.Kind == Map, salt: int32(c.salt), mark: int32(c.mark)}
+	o.room, *stage = o.room[1:], Stage{Component: at, Whole: whole && !skimmed, maps: c.Kind == Map, salt: int32(c.salt), mark: int32(c.mark)}
 	if c.Kind == Fold {
 		if !whole {
 			panic(fmt.Sprintf("workload: a filter hides the order in which values passed %s", c.Name))
@@ -71,7 +72,7 @@ func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole bool) {
 	}
 	stages := append([]*Stage{stage}, after...)
 	for _, from := range c.From {
-		o.unfold(p, from, stages, whole && c.every == 0)
+		o.unfold(p, from, stages, whole && c.every == 0, skimmed || p.meets != nil && p.meets[at])
 	}
 	if c.Kind == Input {
 		o.add(p, &Route{Stages: stages})

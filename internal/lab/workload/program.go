@@ -65,6 +65,9 @@ type Program struct {
 	largeInputs []int
 	// passing names the joins that say that they let others pass.
 	passing []string
+	// mixed, unless nil, marks the joins at which one source may pass another whose paths meet further on, and all behind them.
+	// meets marks the components where paths of one input meet.
+	mixed, meets []bool
 }
 
 // Enlarged returns the same program, with a pad of so many bytes, at most 2 MiB, in one value out
