@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -248,5 +249,27 @@ func TestAnOutputWaitsForAnOverdueTimerOnTheWayToAnother(t *testing.T) {
 	offer()
 	for _, payload := range []string{"1", "-1", "2", "-2"} {
 		lamp.Expect("home/lamp", payload)
+	}
+}
+
+// See journal/bugs/other-sources-wait-at-a-meeting.md.
+func TestAnotherSourceDoesNotWaitBehindAMessageWhoseSiblingIsStuck(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the smoke waits for a photo") {
+		return
+	}
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "alerts.hcl", strings.ReplaceAll(`input "smoke" { type = int }; input "photos" { type = int }
+		map "cars" {; from = photos; to = value; needs = ["display"]; }; map "faces" {; from = photos; to = value; }
+		mqtt_out "parked" {; from = cars; topic = "alerts"; payload = "CAR"; }
+		mqtt_out "urgent" {; from = [smoke, faces]; topic = "alerts"; payload = value; }`, ";", "\n")))
+	panel := ConnectWire(t, h.Addr, Lasting("panel"))
+	panel.Subscribe("alerts", 0)
+	Expect(t, 0, "saved", "1\n", "send", "photos", "--dir", h.Dir)
+	Expect(t, 0, "saved", "99\n", "send", "smoke", "--dir", h.Dir)
+	Must(t, panel.Conn.SetReadDeadline(time.Now().Add(5*time.Second)))
+	if packet, err := packets.ReadPacket(panel.Conn); err != nil || packet.Type != packets.PUBLISH {
+		t.Fatal("the smoke waits for a photo:", err)
+	} else if message := packet.Content.(*packets.Publish); string(message.Payload) != "99" {
+		t.Errorf("the panel got %s first", message.Payload)
 	}
 }

@@ -61,7 +61,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 			told.Lower(record.Through(s.Await(c)))
 		}
 		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
-		if answer = appendWaits(answer, upstream.waits, c, log.Graph); log.Graph.Language >= graph.ChoicesSince {
+		if answer = appendWaits(answer, upstream.waits, c, log); log.Graph.Language >= graph.ChoicesSince {
 			answer = upstream.appendResume(wire.AppendInt(answer, timers), c)
 		}
 	}
@@ -153,10 +153,12 @@ func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits b
 }
 
 // appendWaits encodes how far a component's timers may go, and then the values and present values of each edge.
-func appendWaits(dst []byte, waits stall.Waits, c int, g *graph.Graph) []byte {
+// If anything waits, it adds whether a wait may end, and when the program was deployed.
+func appendWaits(dst []byte, waits stall.Waits, c int, log *ledger.Speculative) []byte {
+	g, some, mayEnd := log.Graph, false, false
 	add := func(wait stall.Wait, found bool) {
 		if dst = wire.AppendBool(dst, found); found {
-			dst = wait.After.Append(dst)
+			dst, some, mayEnd = wait.After.Append(dst), true, mayEnd || wait.MayEnd
 		}
 	}
 	wait, found := waits.Timers[c]
@@ -167,6 +169,9 @@ func appendWaits(dst []byte, waits stall.Waits, c int, g *graph.Graph) []byte {
 			wait, found = waits.Presents[edge]
 			add(wait, found)
 		}
+	}
+	if some && g.Language >= stall.OthersSince {
+		dst = wire.AppendInt(wire.AppendBool(dst, mayEnd), log.Corrected(log.Deployed))
 	}
 	return dst
 }

@@ -19,10 +19,12 @@ type Inheritance struct {
 	// Behind marks those that are due present values while other values, or timers from before the deploy, wait there or further up.
 	// Present values that are due further up count too.
 	Behind map[int]bool `json:"behind,omitempty"`
+	// Skimmed is that of the log, for their edges that have gaps.
+	Skimmed map[int]uint64 `json:"skimmed,omitempty"`
 }
 
 func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host view.Host) []byte {
-	left, plan := Inheritance{Layouts: map[int][]handover.Layout{}}, saved.Handover()
+	left, plan := Inheritance{Layouts: map[int][]handover.Layout{}, Skimmed: map[int]uint64{}}, saved.Handover()
 	var due []int
 	for c := range saved.Graph.Nodes {
 		if on, _ := placed.HostOf(c); on != host {
@@ -35,13 +37,18 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host
 			left.Layouts[c] = earlier
 		}
 	}
+	for edge, through := range saved.Skimmed {
+		if on, _ := placed.HostOf(saved.Graph.Edges[edge].Reader); on == host && saved.HasGaps(edge) {
+			left.Skimmed[edge] = through
+		}
+	}
 	if len(due) > 0 {
 		left.Plan, left.Behind = plan.For(withSources(saved.Graph, plan, due)), map[int]bool{}
 		behind := findBehind(saved, plan)
 		for _, c := range due {
 			left.Behind[c] = behind[c]
 		}
-	} else if len(left.Layouts) == 0 {
+	} else if len(left.Layouts)+len(left.Skimmed) == 0 {
 		return wire.AppendBytes(dst, "")
 	}
 	return wire.AppendBytes(dst, wire.MustJSON(left))

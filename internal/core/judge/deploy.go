@@ -236,7 +236,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 		outbox := k.Graph.Outbox(d.Component)
 		return outbox == graph.None || k.Streams[outbox] == graph.None
 	})
-	b.Graph, b.Accounts, b.Flows, b.Cursors = k.Graph, accounts, flows, cursors
+	b.Graph, b.Accounts, b.Flows, b.Cursors, b.Skimmed = k.Graph, accounts, flows, cursors, b.carrySkims(k)
 	if b.View.HasFormat3Rules() {
 		for c := range accounts {
 			accounts[c].Unmet = b.Unpassed(c) - held[c]

@@ -33,7 +33,7 @@ func (b *Metadata) expireQueue(outbox int, e record.Expiry) {
 		return
 	}
 	for edge := range b.Graph.Nodes[c].Edges {
-		if queue := b.Flows[b.Graph.Edges[edge].Stream]; queue.ID == e.Queue && min(e.Through, queue.Head) > b.Cursors[edge] {
+		if queue := b.Flows[b.Graph.Edges[edge].Stream]; queue.ID == e.Queue && min(e.Through, queue.Head) > b.Cursors[edge] && !b.HasGaps(edge) {
 			count := min(e.Through, queue.Head) - b.Cursors[edge]
 			b.Cursors[edge], flow.Head = b.Cursors[edge]+count, flow.Head+count
 			flow.Dropped = flow.Head

@@ -14,7 +14,7 @@ import (
 // RelayedQueue returns the stream whose values a component puts in its outbox as they are, or graph.None.
 func (b *Metadata) RelayedQueue(c int) int {
 	g := b.Graph
-	if c < 0 || c >= len(g.Nodes) || g.Nodes[c].Ins != 1 || !relays(&g.Components[c]) {
+	if c < 0 || c >= len(g.Nodes) || g.Nodes[c].Ins != 1 || !relays(&g.Components[c]) || b.HasGaps(g.Nodes[c].In) {
 		return graph.None
 	}
 	queue := g.Edges[g.Nodes[c].In].Stream

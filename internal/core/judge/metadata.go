@@ -45,6 +45,8 @@ type Metadata struct {
 	Accounts []ComponentProgress `json:"accounts"` // by component
 	Flows    []StreamProgress    `json:"flows"`    // by stream
 	Cursors  []uint64            `json:"cursors"`  // by edge: the last value consumed
+	// Skimmed has, by edge, the value up to which the untied ones are consumed too. It is replaced, never modified.
+	Skimmed map[int]uint64 `json:"skimmed,omitempty" since:"7"`
 	// FormerBranches has, by edge, those that are not the deployed program's. It is replaced, never modified.
 	FormerBranches map[int]graph.Branches `json:"former_branches,omitempty"`
 

@@ -97,6 +97,11 @@ func (b *Metadata) isPlacedOn(place byte, s *record.Step) bool {
 			return false
 		}
 	}
+	for _, skim := range s.Skims {
+		if skim.Edge >= len(g.Edges) || placement[g.Edges[skim.Edge].Reader] != place {
+			return false
+		}
+	}
 	for _, p := range s.Passes {
 		if !emits(p.Stream) || g.IsOutbox(p.Stream) {
 			return false
@@ -121,11 +126,12 @@ func (b *Metadata) settleStep(s *record.Step) *record.Rejection {
 	for _, t := range s.Takes {
 		adds = adds && b.Cursors[t.Edge] <= b.Flows[b.Graph.Edges[t.Edge].Stream].Head
 	}
-	if !adds {
+	if !adds || !b.maySkim(s.Skims) {
 		b.move(s, -1)
 		return record.Reject(record.Invalid, "the step consumes values that do not exist, or drops some that are needed")
 	}
 	b.Steps++
+	b.skim(s.Skims)
 	b.shelveEmissions(s.Emissions)
 	for i := range s.Parts {
 		part := &s.Parts[i]

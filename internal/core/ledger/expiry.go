@@ -34,7 +34,7 @@ func (l *Ledger) OutlivedInQueues(now int64) (expiries []record.Expiry) {
 				}
 				gone = found[s]
 			}
-			if gone > l.Cursors[edge] {
+			if gone > l.Cursors[edge] && !l.HasGaps(edge) {
 				owed := handedOver().Owes(c, l.Accounts[c].Version, edge-l.Graph.Nodes[c].In)
 				expiries = append(expiries, record.Expiry{Flow: l.Flows[outbox].ID, Queue: l.Flows[stream].ID, Through: gone, Presents: owed > 0, MoreCalls: uint64(max(owed-1, 0))})
 			}

@@ -53,8 +53,9 @@ const squeezedSeq = -4
 
 // Passing returns the origin with that mark. Only a program of version 5 or later may give it.
 func (o Origin) Passing() Origin {
+	mark := o.Depth & untiedDepth
 	o = o.Coarse()
-	o.Seq = passingSeq
+	o.Seq, o.Depth = passingSeq, mark
 	return o
 }
 

@@ -53,5 +53,5 @@ func (o *Origin) compareInTurn(other *Origin) (order int) {
 	case other.IsAhead():
 		return 1
 	}
-	return cmp.Or(order, cmp.Compare(o.Depth, other.Depth), strings.Compare(o.Path, other.Path))
+	return cmp.Or(order, cmp.Compare(o.Depth&^untiedDepth, other.Depth&^untiedDepth), strings.Compare(o.Path, other.Path))
 }

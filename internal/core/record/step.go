@@ -29,6 +29,7 @@ type Step struct {
 
 	Parts []Part
 	Takes []Take
+	Skims []Skim `since:"7"`
 	// Passes come before Emissions in their streams.
 	Passes    []Pass
 	Emissions []Emission
@@ -69,6 +70,12 @@ func (p *Part) HasTimes() bool { return p.Clock != 0 || p.Due != 0 || p.Last != 
 
 // Take says how many values were consumed from an edge.
 type Take struct{ Edge, Count int }
+
+// Skim says that the untied values of an edge have been consumed up to the one numbered Through, though others before them wait.
+type Skim struct {
+	Edge    int
+	Through uint64
+}
 
 // Pass adds Count values to a stream, and has every reader consume them.
 type Pass struct{ Stream, Count int }

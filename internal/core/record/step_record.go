@@ -103,6 +103,7 @@ const (
 	owedField       = 4 // Part.Owed
 	countedField    = 5 // Part.Counts and Counted
 	notesField      = 6 // Step.Notes, at position 0
+	skimField       = 7 // one of Step.Skims, at its edge
 )
 
 func (s *Step) appendOptional(dst []byte) []byte {
@@ -126,6 +127,9 @@ func (s *Step) appendOptional(dst []byte) []byte {
 			dst = wire.AppendBytes(wire.AppendUints(dst, countedField, uint64(i)), p.Counted)
 		}
 	}
+	for _, skim := range s.Skims {
+		dst = wire.AppendUints(dst, skimField, uint64(skim.Edge), skim.Through)
+	}
 	if len(s.Notes) > 0 {
 		dst = wire.AppendBytes(wire.AppendUints(dst, notesField, 0), s.Notes)
 	}
@@ -148,6 +152,8 @@ func (s *Step) readOptional(r *wire.Reader) {
 			s.Parts[at].Counts, s.Parts[at].Counted = true, r.Bytes()
 		case tag == notesField && at == 0:
 			s.Notes = r.Bytes()
+		case tag == skimField:
+			s.Skims = append(s.Skims, Skim{at, r.Uint()})
 		default:
 			r.Fail()
 		}

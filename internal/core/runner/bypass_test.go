@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/join-and-bypass-swap.md and other-sources-wait-at-a-meeting.md.
@@ -90,17 +88,6 @@ func TestASirenDoesNotWaitWithAStrictJoin(t *testing.T) {
 	for _, it := range []string{secondJoin, `variable "armed" { start = true }; gate "it" {; from = [far, back]; by = armed;}`} {
 		passStrictJoin(t, it).shows("chime", "2 1")
 	}
-}
-
-func TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has , not 99") {
-		return
-	}
-	o := newOwner(t, sharedConnection)
-	o.without("cars")
-	o.tellLater("photos", "2")
-	o.tellLater("smoke", "99")
-	o.shows("out", "99")
 }
 
 func TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo(t *testing.T) {

@@ -155,6 +155,8 @@ type linker struct {
 	// branches lead to the unit, and emits has the sites at which it does.
 	branches []int
 	emits    []int32
+	// reties is set if the unit, or one on the way to it, does so.
+	reties bool
 }
 
 func (c *chain) assemble() *chainCode {
@@ -188,10 +190,10 @@ func (l *linker) surelyFits() int {
 }
 
 func (l *linker) join(u *unit, v vm.Place, branches []int) {
-	defer func(outer *unit, load int, branches []int, emits []int32) {
-		l.unit, l.load, l.branches, l.emits = outer, load, branches, emits
-	}(l.unit, l.load, l.branches, l.emits)
-	l.unit, l.branches, l.emits = u, branches, nil
+	defer func(outer *unit, load int, branches []int, emits []int32, reties bool) {
+		l.unit, l.load, l.branches, l.emits, l.reties = outer, load, branches, emits, reties
+	}(l.unit, l.load, l.branches, l.emits, l.reties)
+	l.unit, l.branches, l.emits, l.reties = u, branches, nil, l.reties || u.inlets[0].reties
 	if routine, ok := u.instance.Processor.(expr.Routine); ok {
 		routine.Assemble(&l.coder, v)
 	} else {
@@ -233,7 +235,7 @@ func (l *linker) Emit(port int, v vm.Place) {
 	}
 	branches := append(slices.Clip(l.branches), 0)
 	if l.unit.fine {
-		out.route = &route{branches: branches}
+		out.route = &route{branches: branches, reties: l.reties}
 	}
 	l.links, l.emits = append(l.links, out), append(l.emits, out.site)
 	for _, in := range out.joined {

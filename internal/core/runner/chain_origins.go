@@ -13,6 +13,9 @@ func (l *link) originAfter(head record.Origin) record.Origin {
 	if l.route == nil {
 		return head.Coarse()
 	}
+	if l.route.reties {
+		head.Retie()
+	}
 	l.route.Follow(&head, l.route.branches...)
 	return head
 }
@@ -21,6 +24,7 @@ func (l *link) originAfter(head record.Origin) record.Origin {
 type route struct {
 	record.Forks
 	branches []int
+	reties   bool
 	// last is the origin of the head's latest call that came this way.
 	last record.Origin
 }

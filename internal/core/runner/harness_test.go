@@ -500,7 +500,8 @@ func (s *site) Ask(question []byte) {
 func (s *site) hurry() {
 	for _, u := range s.inquirers {
 		early := u.dueTimer() != nil && u.dueTimer().order > s.now // by leastTick, so only time can end its wait
-		if u.blocked && !u.asking && u.askAt > s.now && !s.world.frozen && !early {
+		polls := u.waitMayEnd && len(u.waiting) == 0               // for as long as its wait lasts
+		if u.blocked && !u.asking && u.askAt > s.now && !s.world.frozen && !early && !polls {
 			u.askAt = 0
 			u.setAlarm()
 			s.wake(u)

@@ -21,6 +21,8 @@ type inquiry struct {
 	toldTimers int64
 	// Its own timers up to toldRivals would pass nothing on their way to a comparison, if they went ahead.
 	toldRivals record.Origin
+	// lastDeploy is when the program was deployed, if anything waits.
+	lastDeploy int64
 	// inquires is set from its first question on, and asking while one is out.
 	inquires, asking bool
 	pause            time.Duration

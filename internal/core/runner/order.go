@@ -42,7 +42,10 @@ type standing struct {
 	// meets is set where paths from one source meet again. fine is set on the way there, or to where a timer's values are compared.
 	meets, fine bool
 	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
-	wary bool
+	// waitMayEnd is set while the leader has said that such a wait can end without a further Hold.
+	wary, waitMayEnd bool
+	// skims is set while an inlet may need a skimmer, or has gaps.
+	skims bool
 	// judged is set if it joins connections whose values are compared, there or further on, or is bypassed or told to wait.
 	judged bool
 	// mixed is that of its shape.Bypass, and mayOvertake is set while it marks the values of its loose inlets.
@@ -194,6 +197,12 @@ func (u *unit) countEmitted() (count uint64) {
 
 // queue puts an inlet among those that wait, by the origin of its next value, or takes it out if it has none.
 func (in *inlet) queue() {
+	if in.enter(); in.skimmer != nil {
+		in.skimmer.enter()
+	}
+}
+
+func (in *inlet) enter() {
 	u := in.unit
 	if in.queued {
 		at := slices.Index(u.waiting, in)
@@ -206,7 +215,7 @@ func (in *inlet) queue() {
 	branch, _ := in.branches.At(in.cursor + 1)
 	in.head = first.After(in.cursor + 1 - first.First)
 	in.forks.Follow(&in.head, branch)
-	if in.until != nil && (in.head.Compare(in.until) > 0 || in.until.SharesTurn(&u.last) && u.straggles(&in.head)) {
+	if in.until != nil && (in.head.Compare(in.until) > 0 || in.until.SharesTurn(&u.last) && u.straggles(&in.head)) || in.hasGaps() && !in.mayTake() {
 		in.queued = false
 		return
 	}
@@ -226,6 +235,9 @@ type choice struct {
 func (u *unit) choose() (next choice, any bool) {
 	for len(u.waiting) > 0 && u.waiting[0].available() == 0 { // it has moved to a window of its own
 		u.waiting[0].queue()
+	}
+	if u.waitMayEnd && u.hasParked() {
+		u.ask()
 	}
 	if u.yielding && u.presentsAreNext() {
 		return next, u.stopYielding()

@@ -24,11 +24,17 @@ type origins struct {
 	// clock is the unit's, as of the values that were skipped.
 	clock     int64
 	bodyClock *view.Clock
+	// gaps is nil if the inlet has none. unties and reties are the inlet's.
+	gaps           *gaps
+	unties, reties bool
 }
 
 func (in *inlet) origins(limit record.Origin) origins {
 	o := origins{runs: in.window.runs.From(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, forks: &in.forks, limit: limit, clock: in.unit.clock}
-	o.bodyClock = &in.unit.runner.Clock
+	o.bodyClock, o.unties, o.reties = &in.unit.runner.Clock, in.unties, in.reties
+	if in.hasGaps() {
+		o.gaps = new(in.gaps())
+	}
 	if in.leadsToPresents() {
 		o.presents = in.unit.deployed
 	}
@@ -49,10 +55,15 @@ func (o *origins) peek() (origin record.Origin, count uint64) {
 	if origin.Now = max(stall.NowBefore(&origin, &o.limit, o.bodyClock), o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].First-o.next)
 	}
-	if origin.IsPassing() && o.presents != 0 && origin.Time >= o.presents {
+	if origin.IsPassing() && o.presents != 0 && origin.Time >= o.presents || o.gaps != nil && !o.gaps.allows(o.next, &origin) {
 		return origin, 0
 	}
-	return origin, origin.Within(count, &o.limit)
+	if count = origin.Within(count, &o.limit); o.unties {
+		origin.Untie()
+	} else if o.reties {
+		origin.Retie()
+	}
+	return origin, count
 }
 
 // skip passes some of the values that peek told of.

@@ -43,7 +43,9 @@ func (in *inlet) freedom() shape.Freedom {
 }
 
 // overtakes reports whether what the inlet's next value leads to must be marked.
-func (in *inlet) overtakes() bool { return in.unit.marks() && in.freedom() != shape.Bound }
+func (in *inlet) overtakes() bool {
+	return in.unit.marks() && in.freedom() != shape.Bound || in.main != nil && in.unit.fine
+}
 
 // marks reports whether what the unit takes next may be ahead of an earlier value that is on its way to a meeting.
 func (u *unit) marks() bool { return u.mixed && u.fine && (u.overtakes || u.hasPassing()) }

@@ -85,7 +85,7 @@ func (r *Runner) fedHeads() (heads []choice, total uint64) {
 	r.fed, heads = 0, make([]choice, 0, min(r.countReady(), maxWaves))
 	for c := r.nextReady(0); c < len(r.units) && len(heads) < maxWaves; c = r.nextReady(c + 1) {
 		u := r.units[c]
-		if !u.leads() || len(u.waiting) == 0 || u.waiting[0].window.local || u.waiting[0].isTraced() {
+		if !u.leads() || u.skims || len(u.waiting) == 0 || u.waiting[0].window.local || u.waiting[0].isTraced() {
 			continue
 		}
 		r.fed += int(min(u.waiting[0].available(), spreadValues))

@@ -57,7 +57,7 @@ func (r *Runner) noteStops(paused []int) {
 		if u == nil {
 			continue
 		}
-		u.wary = mayWait(c, u.meets)
+		u.wary, u.waitMayEnd = mayWait(c, u.meets), false
 		u.told, u.toldTimers, u.timersUntil, u.resume, u.passed = record.FirstOrigin, 0, nil, nil, 0
 		for i := range u.inlets {
 			u.inlets[i].goUntil(nil)
@@ -73,18 +73,32 @@ func (in *inlet) goUntil(last *record.Origin) {
 	}
 }
 
-func (in *inlet) isParked() bool { return in.until != nil && !in.queued && in.available() > 0 }
+func (in *inlet) isParked() bool {
+	return in.until != nil && !in.queued && in.available() > 0 && !in.gaps().leaves(in.cursor+1, &in.head)
+}
 
 // isTimerParked reports whether the unit's first timer waits for a component that does not run.
 func (u *unit) isTimerParked() bool {
 	return u.timersUntil != nil && len(u.pending) > 0 && new(u.originOf(u.pending[0], &u.last)).Compare(u.timersUntil) > 0
 }
 
+// hasParked reports whether anything of the unit's has begun to wait for such a component.
+func (u *unit) hasParked() bool {
+	for i := range u.inlets {
+		if in := &u.inlets[i]; in.isParked() || in.presentsUntil != nil {
+			return true
+		}
+	}
+	return u.isTimerParked()
+}
+
 func (u *unit) readWaits(in *wire.Reader) {
+	some := false
 	next := func() *record.Origin {
 		if !in.Bool() {
 			return nil
 		}
+		some = true
 		return new(record.ReadOrigin(in))
 	}
 	u.timersUntil = next()
@@ -92,6 +106,9 @@ func (u *unit) readWaits(in *wire.Reader) {
 		if u.inlets[i].goUntil(next()); u.runner.graph.Language >= stall.PresentsSince {
 			u.inlets[i].presentsUntil = next()
 		}
+	}
+	if u.waitMayEnd = false; some && u.runner.graph.Language >= stall.OthersSince {
+		u.waitMayEnd, u.lastDeploy, u.skims = in.Bool(), in.Int(), true
 	}
 	if u.runner.graph.Language >= graph.ChoicesSince {
 		u.toldTimers = in.Int()

@@ -105,7 +105,7 @@ func TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling(t *testing.
 	o.without("faces", "cars")
 	o.tellLater("smoke", "99")
 	o.without()
-	o.shows("out", "22 12 99")
+	o.shows("out", "99 22 12")
 }
 
 func TestAValueThatPassedByAFormerPathStillWaitsForItsSibling(t *testing.T) {

@@ -21,6 +21,7 @@ func (r *Runner) readStart(start []byte) error {
 	for c := range r.graph.Nodes {
 		if on, _ := r.Plan.HostOf(c); on == r.Host {
 			r.units[c] = r.readUnit(&in, c)
+			r.units[c].inheritGaps(left.Skimmed)
 			err = cmp.Or(err, r.units[c].inherit(left))
 			r.units[c].readState(&in)
 			r.units[c].takeOver(estate)
@@ -39,6 +40,7 @@ func (r *Runner) readStart(start []byte) error {
 	}
 	r.findMeetings()
 	r.findUnseen()
+	r.findTies()
 	r.noteStops(nil)
 	r.joinChains()
 	if r.openFeeds(); !r.readTimers(&in) {

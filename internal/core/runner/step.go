@@ -58,6 +58,7 @@ func (d *draft) giveBack() {
 type changes struct {
 	// emitted is set if its outlets may have fresh values.
 	inStep, emitted bool
+	hasSkimmed      bool
 	dirtyCells      []int32
 	dirtyTimers     []*timer
 	failed          int
@@ -135,6 +136,9 @@ func (r *Runner) compose(units []*unit) *record.Step {
 		}
 		if u.counts {
 			part.Counts, part.Counted, u.counts = true, u.lastMessage, false
+		}
+		if u.hasSkimmed {
+			r.addSkims(u)
 		}
 		r.addCells(u, &part)
 		r.addTimers(u, &part)

@@ -142,6 +142,9 @@ func (u *unit) turn(share int) {
 	if u.checksDue && u.begun {
 		u.checkDue()
 	}
+	if u.skims && u.begun && u.mayRun() {
+		u.skim()
+	}
 	if !u.takeInOrder(share * max(len(u.waiting), 1)) {
 		return
 	}
@@ -164,7 +167,9 @@ func (u *unit) takeInOrder(share int) (any bool) {
 		case next.timer != nil:
 			u.fireHere(next.timer, &next.limit)
 		case next.inlet != nil:
-			u.drain(next.inlet, next.limit, &t)
+			if u.drain(next.inlet, next.limit, &t); u.skims && u.mayRun() {
+				u.skim()
+			}
 		}
 	}
 	r.endWave()
@@ -215,7 +220,7 @@ func (u *unit) drain(in *inlet, limit record.Origin, t *taking) {
 		if w.local {
 			share = memoryBytes
 		}
-		leads := u.leads() && t.refusals < 2 && !in.isTraced() && u.chain.isClear()
+		leads := u.leads() && t.refusals < 2 && !in.hasGaps() && !in.isTraced() && u.chain.isClear()
 		if leads {
 			if taken, bytes = u.chain.run(&rest.items, &origins, share); taken > 0 {
 				t.refusals = 0
@@ -242,7 +247,7 @@ func (u *unit) drain(in *inlet, limit record.Origin, t *taking) {
 		}
 		in.cursor, done = in.cursor+uint64(taken), done+taken
 	}
-	if u.took(in, done); in.cursor < rest.end && t.share > 0 && r.inTurn() {
+	if u.took(in, done); in.cursor < rest.end && t.share > 0 && r.inTurn() && !u.skims {
 		t.broken = append(t.broken, rest)
 	}
 }
@@ -291,9 +296,19 @@ func (u *unit) touch() {
 
 func (u *unit) took(in *inlet, count int) {
 	if count > 0 {
-		u.runner.addTake(in, count)
 		u.runner.Tracer.Count(&in.meter, u.runner.now, count, !in.window.local)
-		u.runner.stir(in.window)
-		in.queue()
+		in.advanced(count)
 	}
+}
+
+// advanced follows each move of an inlet's cursor.
+func (in *inlet) advanced(count int) {
+	r := in.unit.runner
+	if in.main == nil {
+		r.addTake(in, count)
+	} else {
+		in.noteSkim(count)
+	}
+	r.stir(in.window)
+	in.queue()
 }

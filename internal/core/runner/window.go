@@ -55,6 +55,7 @@ type inlet struct {
 	head   record.Origin
 	// until, unless nil, is the last origin that may be taken while some component does not run. presentsUntil is that for present values alone.
 	until, presentsUntil *record.Origin
+	skimming
 }
 
 func (in *inlet) available() uint64 { return in.window.last() - in.cursor }
@@ -99,14 +100,28 @@ func (r *Runner) separate(w *window, seq uint64) {
 		if in.cursor >= seq {
 			return false
 		}
-		in.window = &window{stream: w.stream, readers: []*inlet{in}, shared: w}
-		in.window.valueType = w.valueType
-		in.window.startAfter(in.cursor)
-		w.writer.disturb()
-		w.strays++
+		in.stray(w)
 		r.openFeed(in.window)
 		return true
 	})
+}
+
+// stray gives an inlet a window of its own, beside a shared one.
+func (in *inlet) stray(shared *window) {
+	in.window = &window{stream: shared.stream, readers: []*inlet{in}, shared: shared}
+	in.window.valueType = shared.valueType
+	in.window.startAfter(in.cursor)
+	shared.writer.disturb()
+	shared.strays++
+}
+
+func (r *Runner) endStray(own *window) {
+	if own.feed != 0 {
+		r.Link.Close(own.feed)
+		delete(r.ownFeeds, own.feed)
+	}
+	own.shared.writer.disturb()
+	own.shared.strays--
 }
 
 // announce wakes the readers of a window that has new values.
@@ -137,6 +152,9 @@ func (r *Runner) settleWindows() {
 		if w.shared != nil && r.rejoin(w, w.shared) {
 			continue
 		}
+		if w.shared != nil && w.feed == 0 { // a new skimmer's
+			r.openFeed(w)
+		}
 		r.trim(w)
 		w.keep()
 		if w.feed != 0 && w.freed >= r.credit/4 {
@@ -151,14 +169,11 @@ func (r *Runner) settleWindows() {
 
 func (r *Runner) rejoin(own, shared *window) bool {
 	in := own.readers[0]
-	if in.cursor < shared.base || in.cursor > shared.last() {
+	if in.cursor < shared.base || in.cursor > shared.last() || in.main != nil { // A skimmer takes only what is in the log.
 		return false
 	}
-	r.Link.Close(own.feed)
-	delete(r.ownFeeds, own.feed)
+	r.endStray(own)
 	in.window, shared.readers = shared, append(shared.readers, in)
-	shared.writer.disturb()
-	shared.strays--
 	r.announce(shared)
 	return true
 }

@@ -20,6 +20,8 @@ type Testimony struct {
 	// It took Count values from the Input at that position. If none, it was for a Timer, or else the component's first.
 	Input, Count int
 	Timer        *string
+	// Skimmed, unless zero, is the number of the one value, which it took from behind others.
+	Skimmed uint64
 	// The call had this Origin, and saw the time Now. A chain tells only the time that its last value saw.
 	Origin record.Origin
 	Now    int64
@@ -35,7 +37,9 @@ func (c *call) testify(in *inlet) {
 	r := c.runner
 	told := Testimony{Component: c.unit.index, Origin: c.origin, Now: c.now, Present: r.now, Paused: r.paused, Margin: r.Margin}
 	if in != nil {
-		told.Input, told.Count = in.position(), 1
+		if told.Input, told.Count = in.position(), 1; in.main != nil {
+			told.Skimmed = in.cursor + 1
+		}
 	} else if c.ringing {
 		told.Timer = new(c.timer)
 	}

@@ -29,6 +29,8 @@ type Bypass struct {
 	Exposed bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
+	// Unties is nil unless it is Open and has no state. It marks the links whose values may pass the Bound ones' on a later connection.
+	Unties []bool
 }
 
 // Freedom says where the sources of an input have paths that meet.
@@ -78,6 +80,9 @@ func bypassesOf(components []Component) []Bypass {
 		}
 		if b.Mixed {
 			b.Inputs = ways.freedoms(c)
+		}
+		if b.Open && components[c].IsStateless() {
+			b.Unties = ways.unties(c, b.Inputs)
 		}
 	}
 	return found
@@ -214,4 +219,21 @@ func (w *ways) freedoms(c int) (inputs []Freedom) {
 	}
 	add(&w.own[c])
 	return inputs
+}
+
+// unties leaves out the Loose links if a source of theirs has a Bound one too, since all of a source's values must be marked alike.
+func (w *ways) unties(c int, inputs []Freedom) (marked []bool) {
+	var sources [Lone + 1]big.Int
+	for i, link := range w.components[c].From {
+		sources[inputs[i]].Or(&sources[inputs[i]], &w.sources[link.Component])
+	}
+	for i := range w.components[c].From {
+		marked = append(marked, inputs[i] == Lone || inputs[i] == Loose && !overlap(&sources[Loose], &sources[Bound]))
+	}
+	return marked
+}
+
+// IsStateless reports whether what the component emits for a value is all that it does, and depends on no other value.
+func (c *Component) IsStateless() bool {
+	return c.Edge == Inner && c.Plain && c.State == "" && len(c.Slots) == 0
 }

@@ -32,15 +32,18 @@ func waitsAt(funnel shape.Funnel, s stuck) bool {
 // only the sources of the stopped component do.
 func (f *search) asSeenBy(edge int, s stuck) stuck {
 	c, from := f.Graph.Edges[edge].Reader, f.writer(edge)
-	keepsOrder := f.Graph.Language >= graph.ChoicesSince && f.Graph.Bypass(c).Strict && f.Graph.Components[c].IfStuck != shape.Pass
 	switch {
-	case !keepsOrder || f.shareASource(s.behind, from):
+	case !f.keepsOrder(c) || f.shareASource(s.behind, from):
 	case !s.passable && f.hasCommonSource(c):
 		s.behind = from
 	default:
 		s.behind = s.cause
 	}
 	return s
+}
+
+func (f *search) keepsOrder(c int) bool {
+	return f.Graph.Language >= graph.ChoicesSince && f.Graph.Bypass(c).Strict && f.Graph.Components[c].IfStuck != shape.Pass
 }
 
 func (f *search) hasCommonSource(c int) bool {

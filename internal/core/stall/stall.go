@@ -86,6 +86,8 @@ type Wait struct {
 	For   int
 	// Begun is set if the first value on the edge, or the component's first timer, is later.
 	Begun bool
+	// MayEnd is set if another source's value can end the wait sooner. Whoever waits must then ask again.
+	MayEnd bool
 }
 
 // Waits has the waits of values and of withheld present values, by edge, and of timers, by component.
@@ -109,6 +111,9 @@ type stuck struct {
 	// unwatched is set once it has left an input without a host, for a join where all sources wait. Only a value that
 	// does wait there, and so is stuck itself, must keep a watchdog from firing.
 	unwatched bool
+	standing  standing
+	// mayGo is set for a value whose own wait MayEnd.
+	mayGo bool
 }
 
 // search goes through a program's components, each after those that it reads.
@@ -119,6 +124,7 @@ type search struct {
 	// sources has, for each component, a bit for each source that its values may stem from.
 	sources    []big.Int
 	reaches    []reach
+	leeways    []leeway
 	joinsLater []bool
 	// freeDelays is nil unless a pause is lasting.
 	freeDelays    []bool
@@ -137,7 +143,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 	}
 	g, n := s.Graph, len(s.Graph.Nodes)
 	f := search{
-		Stops: s, log: log, sources: make([]big.Int, n), reaches: make([]reach, n), stuckRivals: map[int]stuck{},
+		Stops: s, log: log, sources: make([]big.Int, n), reaches: make([]reach, n), leeways: make([]leeway, n), stuckRivals: map[int]stuck{},
 		joinsLater: beforeJoins(g), funnels: shape.Funnels(g.Components), ways: shape.Ways(g.Components),
 	}
 	if len(s.Lasting) > 0 {
@@ -146,6 +152,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 	for c := range n {
 		f.findSources(c)
 		f.findReach(c)
+		f.findLeeway(c)
 	}
 	for again := true; again; again = f.findRivals() {
 		f.Waits, f.owed = Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}, map[int]record.Turn{}}, make([][]stuck, n)
@@ -269,19 +276,25 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 		slices.SortStableFunc(all, earliestFirst)
 		for _, edge := range edges {
 			first := slices.IndexFunc(all[:known], func(s stuck) bool {
-				return s.edge != edge && (f.holdsAll(c, s) || f.writer(edge) != c && f.mayFollow(f.asSeenBy(edge, s), edge))
+				return s.edge != edge && (f.holdsAll(c, s) || f.writer(edge) != c && f.holdsEdge(edge, s))
 			})
 			if first < 0 || f.Values[edge].Begun {
 				continue
 			}
-			wait := Wait{After: all[first].origin, For: all[first].cause}
+			wait := Wait{After: all[first].origin, For: all[first].cause, MayEnd: f.mayEnd(c, all[first])}
 			if origin, waits := f.waitingFor(edge, &wait.After); waits && origin.Compare(&wait.After) > 0 {
-				wait.Begun, all = true, append(all, stuck{origin: origin, cause: wait.For, behind: f.writer(edge), edge: edge, passable: all[first].passable})
+				wait.Begun, all = true, append(all, stuck{origin: origin, cause: wait.For, behind: f.writer(edge), edge: edge, passable: all[first].passable, mayGo: wait.MayEnd})
 			}
 			f.Values[edge] = wait
 		}
 	}
 	return all
+}
+
+// holdsEdge reports whether an edge must wait for what is stuck on another, so that a source's paths keep their order.
+func (f *search) holdsEdge(edge int, s stuck) bool {
+	keepsItsPlace := s.standing != overtaken || f.keepsOrder(f.Graph.Edges[edge].Reader)
+	return keepsItsPlace && f.mayFollow(f.asSeenBy(edge, s), edge) && !f.goesOn(edge, s)
 }
 
 func earliestFirst(a, b stuck) int { return a.origin.Compare(&b.origin) }
@@ -303,7 +316,7 @@ func (f *search) holdTimers(c int, all []stuck) {
 	})
 	if first >= 0 {
 		_, begun := f.timersAfter(c, all[first].origin)
-		f.Timers[c] = Wait{After: all[first].origin, For: all[first].cause, Begun: begun}
+		f.Timers[c] = Wait{After: all[first].origin, For: all[first].cause, Begun: begun, MayEnd: all[first].mayGo}
 	}
 }
 
@@ -340,17 +353,18 @@ func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
 		behind                       int
 		lasting, passable, unwatched bool
+		standing                     standing
 	}
 	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
 	for _, s := range all {
-		if f.isCutOff(c, s) {
+		if s.standing = f.standingAfter(c, s); f.isCutOff(c, s) {
 			s.behind = graph.None
 		} else if f.holdsAll(c, s) { // all of its sources now wait
 			s.behind, s.unwatched = c, s.unwatched || s.behind == graph.None
 		}
 		s.passable = s.passable || f.Graph.Components[c].IfStuck == shape.Pass
-		if like := (likeness{s.behind, f.lasts(s), s.passable, s.unwatched}); !seen[like] {
+		if like := (likeness{s.behind, f.lasts(s), s.passable, s.unwatched, s.standing}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
 	}

@@ -20,7 +20,7 @@ func (f *search) holdPresents(edges []int, all []stuck) {
 			continue
 		}
 		if present, owed := f.log.WithheldOn(edge); owed && present.Compare(&all[first].origin) > 0 {
-			f.Presents[edge] = Wait{After: all[first].origin, For: all[first].cause, Begun: true}
+			f.Presents[edge] = Wait{After: all[first].origin, For: all[first].cause, Begun: true, MayEnd: all[first].mayGo}
 		}
 	}
 }
