@@ -138,7 +138,7 @@ func (j *Judge) follow() {
 	}
 	for c, p := range j.parts {
 		for i, in := range p.inlets {
-			if saved := j.log.Cursors[j.graph.Nodes[c].In+i]; saved != in.taken {
+			if saved := j.log.Cursors[j.graph.Nodes[c].In+i]; saved != in.passOver(saved) {
 				j.failf(c, "has taken %d values of its input %d, but its calls were for %d", saved, i, in.taken)
 			}
 		}

@@ -87,7 +87,9 @@ type part struct {
 
 type inlet struct {
 	waiting []*value
+	// taken counts the values before the first that waits, and skimmed has the numbers of the later ones that are gone too.
 	taken   uint64
+	skimmed []uint64
 }
 
 func (j *Judge) makeParts() {
@@ -165,12 +167,11 @@ func (j *Judge) clockOf(p *part) int64 { return j.log.Corrected(p.clock) }
 func (j *Judge) take(told runner.Testimony) {
 	c, p := told.Component, j.parts[told.Component]
 	in := p.inlets[told.Input]
-	if len(in.waiting) == 0 {
-		j.failf(c, "takes a value of its input %d that a case has not made", told.Input)
+	v := j.next(told, in)
+	if v == nil {
+		j.failf(c, "takes a value of its input %d that a case has not made, or that it has taken before", told.Input)
 		return
 	}
-	v := in.waiting[0]
-	in.waiting, in.taken = in.waiting[1:], in.taken+1
 	made := j.newCall(told, told.Input, v.at(j.clock), v.first)
 	made.brought = view.Noted{At: made.Now, Epoch: j.runners}
 	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))

@@ -126,13 +126,18 @@ func (j *Judge) checkOrder(later *call) {
 			later.overtaken, p.free = true, true
 		}
 		if belongsAfter || j.isPastLead(first, later) {
-			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass) || j.hasGoneRound(first, later)
+			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass) || j.hasGoneRound(first, later) || j.wentOnForOthers(first, later)
 		}
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
 			p.free, later.overtaken = true, true
 		}
 		tookLater = tookLater || belongsAfter && !first.rings
-		if rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time); rule != "" && !later.shares && !pushed {
+		switch rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time); {
+		case rule == "" || later.shares || pushed:
+		case j.wentOnForOthers(first, later):
+			later.passed, later.overtaken, p.free = true, true, true
+			j.Tally["values that went on for the sake of others"]++
+		default:
 			j.breach(first, later, "it made", rule)
 		}
 	}
@@ -211,7 +216,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	case j.graph.Components[c].IfStuck == shape.Wait:
 		return "it was told to wait"
-	case j.graph.Components[c].IfStuck == shape.Pass && !j.graph.Components[c].Twin && len(stopped) == 0:
+	case j.graph.Components[c].IfStuck == shape.Pass && !j.graph.Bypass(c).Mixed && !j.graph.Components[c].Twin && len(stopped) == 0:
 		return "it lets others pass only what is stuck"
 	case j.hasWaited(first) && !slices.ContainsFunc(firsts, func(c *call) bool { return len(c.stopped) > 0 }) && !j.stoodBehindLead(first, laters):
 		return "values that have waited are taken oldest first"

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,15 +28,22 @@ import (
 )
 
 // OrderStory runs a random program under faults, and has package order judge the log. No seed chooses it.
-const OrderStory = "order"
+// SharedStory is the same, with programs in which other sources share a connection with one whose paths meet.
+const (
+	OrderStory  = "order"
+	SharedStory = "shared-connection"
+)
 
 func runOrder(config Config) Result {
 	o := &ordering{entries: map[logPosition]loggedEntry{}, delivered: map[string]map[uint64]int64{}}
 	o.Sent, o.Steps, o.Lasting, config.MQTT = map[string][]int64{}, order.Steps{}, map[order.Pause]bool{}, false
 	o.Returns = map[order.Return]bool{}
+	if o.draw = order.Draw; config.Story == SharedStory {
+		o.draw = order.DrawShared
+	}
 	result := runStory(config, func(w *world) story {
 		o.world, w.order = w, o
-		return story{name: OrderStory}
+		return story{name: config.Story}
 	})
 	if result.Failure != "" {
 		result.Failure += "\n" + o.text
@@ -46,6 +54,7 @@ func runOrder(config Config) Result {
 // ordering is such a run.
 type ordering struct {
 	*world
+	draw    func(*rand.Rand, *component.Registry) (*order.Program, error)
 	program *order.Program
 	// text is the program as it began, and deployed as it is now, or will be once deploying is over.
 	text      string
@@ -78,7 +87,7 @@ func (o *ordering) tell() {
 	w.kinds = kinds.Builtin()
 	w.must(w.kinds.Add(o.slowKind(), o.sinkKind()))
 	var err error
-	o.program, err = order.Draw(w.random, w.kinds)
+	o.program, err = o.draw(w.random, w.kinds)
 	w.must(err)
 	for _, name := range slices.Concat(o.program.Outputs, o.program.Sinks) {
 		o.delivered[name] = map[uint64]int64{}

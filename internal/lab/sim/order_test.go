@@ -17,7 +17,15 @@ import (
 var orderSeeds = flag.String("order", "", "the seeds of TestOneOrder, as FIRST-LAST, or one seed to be traced")
 
 // See journal/one-test.md.
-func TestOneOrder(t *testing.T) {
+func TestOneOrder(t *testing.T) { playOrder(t, OrderStory) }
+
+func TestOrderOnSharedConnections(t *testing.T) {
+	if tally := playOrder(t, SharedStory); !testkit.Short() && *orderSeeds == "" && tally["values that passed others on their connection"] == 0 {
+		t.Error("no value passed another on its connection")
+	}
+}
+
+func playOrder(t *testing.T, story string) order.Tally {
 	testkit.Long(t)
 	t.Parallel()
 	first, last := uint64(1), uint64(60)
@@ -36,7 +44,7 @@ func TestOneOrder(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for seed := next.Add(1) - 1; seed <= last; seed = next.Add(1) - 1 {
-				result := Run(Config{Story: OrderStory, Seed: seed, Trace: trace})
+				result := Run(Config{Story: story, Seed: seed, Trace: trace})
 				mu.Lock()
 				for _, counts := range []map[string]int{result.Order, result.Faults} {
 					for name, count := range counts {
@@ -53,4 +61,5 @@ func TestOneOrder(t *testing.T) {
 	}
 	players.Wait()
 	t.Logf("%d of %d seeds failed; they had %v", failed, last+1-first, tally)
+	return tally
 }
