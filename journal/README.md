@@ -110,6 +110,7 @@ today's are in [performance](../docs/performance.md).
 | [Births](births.md) | A value has one birth, and a centre that takes turns was not built. |
 | [Timers on time](timers-on-time.md) | The time moves on within a log entry. |
 | [Late timers](late-timers.md) | What a case's `away` plays, and what comparing it with the runner found. |
+| [Sources that share a connection](shared-connections.md) | A second cursor takes the values that may pass. |
 | [One test of order](one-test.md) | How a simulated Body is held to a case, and what that found. |
 | [A join's choice](join-choice.md) | A join that could swap paths waits, or its author chooses. |
 | [Edits](edits.md) | A deploy starts from present values. |

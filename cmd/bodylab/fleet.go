@@ -56,7 +56,6 @@ func fleetCommand() *cobra.Command {
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
 	flags.DurationVar(&f.Duration, "duration", 0, "of each scenario (default: 5m of churn, 100s of restarts, 40s of sleep, otherwise 20s)")
 	flags.DurationVar(&f.Closing, "closing", 40*time.Second, "how long the Bodies have to deliver and settle after the load")
-	flags.BoolVar(&f.SkipHeld, "skip-held", false, "do not time outputs that can wait behind another source's stuck values, which is a known issue")
 	flags.IntVar(&f.Threads, "threads", 2, "GOMAXPROCS of each process; 1 if there are over four to a core")
 	flags.StringSliceVar(&f.machines, "machines", nil, "every machine's private address and first port, as host:port")
 	flags.IntVar(&f.Position, "position", 0, "this machine's place in --machines, from 0")

@@ -15,7 +15,7 @@ So it holds only where no later component reads several. Then the other source p
 
 **A second fix.** The join now [marks the smoke](join-and-bypass-swap.md) while anything behind it may have to wait, and a meeting never holds a marked value. So the smoke also passes if the photo was filtered out, if the component is only paused, or if the paths meet once more.
 
-**What stays.** If only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor. Smoke that passed the join before the loss was noticed has no mark, and waits too. So do all sources at a strict join.
+**What stayed.** If only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor. Smoke that passed the join before the loss was noticed has no mark, and waits too. So do all sources at a strict join.
 So ending the wait takes a cursor for each source, or a rule that lets the fold see that photo out of order. A program avoids it by giving `smoke` a connection of its own to the fold.
 
 If the shared component has state, even that would be wrong: the result for the smoke includes the photo, and the stale result for the photo would have the last word.
@@ -29,10 +29,33 @@ Two more designs were worked out on paper, and not built:
 
 **The record check** reported five late recoveries in two runs. Three went once it knew that paths of one source wait for each other, and that values wait behind those on a connection.
 In the simulator it also allows the wait above, since it cannot know whether a photo had passed its map just before the loss, and is ahead of the smoke. Its summary counts those cases as `held_behind`. It goes on timing them, and counts each that takes over 5 s as a known miss, `held_late`. Only the wait between one source's own paths is excused without a count.
-No promise allows that wait, so `chaos` and `fleet` report it as a violation. CI's fleets pass `--skip-held` until it is fixed.
+No promise allowed that wait, so `chaos` and `fleet` reported it as a violation, and CI's fleets left it out with `--skip-held`.
 
 **Tests.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` and `TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach` failed before.
 `TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` and `TestAValueThatPassedByAFormerPathStillWaitsForItsSibling` fail without the rule's two conditions.
-`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` and `TestAnotherSourcePassesThoughThePathsMeetOnceMore` show the second fix. `TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling` is marked to fail. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.
+`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` and `TestAnotherSourcePassesThoughThePathsMeetOnceMore` show the second fix. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.
 
 Since [strict joins no longer wait](join-and-bypass-swap.md#the-wait-is-undone), `TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo` passes, and has lost its mark.
+
+## The third fix
+
+A test of the lab's own `mixed` programs showed three causes. [The decision](../shared-connections.md) has the designs, the proof for shared state, and the numbers. All three fixes need a program that was deployed at version 7.
+
+| Cause | Fix | Test that failed before |
+|---|---|---|
+| The smoke was behind the photo, and their connection had one cursor. | The join marks the smoke as *untied*, and the meeting skims such values with a second cursor (`runner/skim.go`). | `TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling`, which was marked, and `TestAnotherSourcePassesThoughItEnteredBeforeTheLossWasNoticed` |
+| A join said `"pass"`, but the meeting behind it kept the order that the join had given up, and so held up the others. | It does not wait on a connection that brings a source which runs (`stall/pass.go`). | `TestAJoinThatLetsOthersPassDoesSoWhereItsPathsMeet` |
+| A value was stuck in front of an ordinary join, which others had passed. Where the join's own paths met again, they all waited for it. Nobody had listed this, and `--skip-held` did not hide it. | Once the join has taken a later value, the stuck one holds up nothing there (`stall/overtaken.go`). | `TestAValueThatAJoinHasOvertakenHoldsUpNothingBehindIt` |
+
+`TestEverySourceFlowsThatSharesNoStateWithAStuckOne` holds the lab's programs to all that the record check demands, and `TestSkimmingTakesEachValueOnceAndInOrderThroughAnyPlans` moves the components about meanwhile.
+`TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` expected the smoke last. It now expects it first, and the photo's two results in the same order as before.
+
+## What is open
+
+Each has a marked test. Nothing is lost or reordered.
+
+| The other source still waits | Why | Test |
+|---|---|---|
+| After a deploy during the outage, behind values from before it | Their marks are of the former program, so a value could pass an unmarked one of its own source. The log would have to say which deploys changed a mark. | `TestAnotherSourceStillPassesAfterADeploy` |
+| At a join that needs no choice, since one source reaches it by all its inputs, if the value is stuck in that source itself | Letting it pass swapped two paths that pass no `"pass"` join, which two older tests forbid. It needs the stuck value to take a new turn on every path. `if_stuck = "pass"` on that join avoids it. The fleet reports it as a violation, in about one of 1,000 losses of a capability. | `TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice` |
+| Where the paths meet in the Body's broker, at two `mqtt_out`s of one topic | The broker takes an outbox in order, and has no second cursor. | `TestAnotherSourceDoesNotWaitBehindAMessageWhoseSiblingIsStuck` |

@@ -40,9 +40,6 @@ type Config struct {
 	Duration time.Duration `json:"-"`
 	// Tick is the least time between one Body's sends. The wait counts as latency.
 	Tick time.Duration `json:"-"`
-	// SkipHeld leaves out the outputs that an open bug can hold up, which no promise allows. It is for runs that must
-	// pass until that is fixed. See journal/bugs/other-sources-wait-at-a-meeting.md.
-	SkipHeld bool `json:"skip_held,omitempty"`
 }
 
 // Neighbourhood is the least number of processes from which a Body draws its members.
