@@ -17,11 +17,11 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 )
 
-// porchArchive has the folders of a holder and a laptop, and a backup, as 3b4e5495 wrote them in format 5. Values wait for the
-// laptop, at a twin, in an effect and for timers, with each form of age that that release had. It is never rewritten.
-const porchArchive = "../testdata/formats/porch/5.zip"
+// porchArchive has the folders of a holder and a laptop, and a backup, as 3b4e5495 wrote them in format 5 and 78350ae1 in format 6.
+// Values wait for the laptop, at a twin, in an effect and for timers, with each form of age that that release had. Neither is ever rewritten.
+func porchArchive(format int) string { return fmt.Sprintf("../testdata/formats/porch/%d.zip", format) }
 
-var porchRelease = flag.String("porch", "", "write testdata/formats/porch/5.zip with this released binary")
+var porchRelease = flag.String("porch", "", "add an archive to testdata/formats/porch with this released binary")
 
 // porchProgram takes the addresses of a slow server and of a lamp.
 const porchProgram = `input "front" { type = int }; input "back" { type = int }; input "ask" { type = int }
@@ -95,9 +95,12 @@ func TestWritePorch(t *testing.T) {
 	pi.Send("back", "8")
 	Eventually(t, "a value past the stuck one", func() bool { return pi.Traffic().Components["chime"].In == 2 })
 	pi.Do("backup", filepath.Join(root, "backup"))
+	archive := porchArchive(int(Decode[bodyline.Status](t, pi.Do("status", "--json"))[0].Version))
+	if _, err := os.Stat(archive); err == nil {
+		t.Fatal(archive, "is never rewritten")
+	}
 	pi.Kill()
-	Must(t, os.MkdirAll(filepath.Dir(porchArchive), 0o755))
-	zipFolder(t, root, porchArchive)
+	zipFolder(t, root, archive)
 }
 
 // checkPorch follows the return of a host with a display.
@@ -118,9 +121,11 @@ func checkPorch(t *testing.T, root string, d *Device) {
 	}
 }
 
-func TestValuesTwinsAndTimersOfFormat5OpenWhole(t *testing.T) {
-	t.Parallel()
-	root := Unpack(t, porchArchive)
+func TestValuesTwinsAndTimersOfFormat5OpenWhole(t *testing.T) { t.Parallel(); openPorch(t, 5) }
+func TestValuesTwinsAndTimersOfFormat6OpenWhole(t *testing.T) { t.Parallel(); openPorch(t, 6) }
+
+func openPorch(t *testing.T, format int) {
+	root := Unpack(t, porchArchive(format))
 	pi, laptop := porchDevices(t, root)
 	vouchForCopy(pi)
 	laptop.Run("--listen", laptop.Listen, "--mdns=false")
@@ -139,7 +144,16 @@ func TestValuesTwinsAndTimersOfFormat5OpenWhole(t *testing.T) {
 
 func TestValuesTwinsAndTimersOfFormat5AreRecoveredFromABackup(t *testing.T) {
 	t.Parallel()
-	root, heir := Unpack(t, porchArchive), NewDevice(t, "heir")
+	recoverPorch(t, 5)
+}
+
+func TestValuesTwinsAndTimersOfFormat6AreRecoveredFromABackup(t *testing.T) {
+	t.Parallel()
+	recoverPorch(t, 6)
+}
+
+func recoverPorch(t *testing.T, format int) {
+	root, heir := Unpack(t, porchArchive(format)), NewDevice(t, "heir")
 	heir.Do("recover", filepath.Join(root, "backup"), "--listen", heir.Listen)
 	heir.Run("--mdns=false")
 	NewDevice(t, "laptop").Join(heir, "display", "--mdns=false")
