@@ -98,3 +98,27 @@ func TestABacklogIsReadOutASliceOfTheLoopAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALongBacklogOnASharedHostYieldsToSlowCommits(t *testing.T) {
+	const size = 64 << 10
+	for name, c := range map[string]struct {
+		values         int
+		shared, yields bool
+	}{"long": {160, true, true}, "brief": {100, true, false}, "at home": {160, false, false}} {
+		saved := coretest.LedgerWithBacklog(t, slices.Repeat([]int{size}, c.values)...)
+		l, link := looped(saved)
+		l.member.Condition.Shared, l.took = c.shared, 100*time.Millisecond
+		f := &feed{link: link, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 1000 * size}
+		l.openFeed(f)
+		readBy := func(end time.Duration) bool {
+			for ; l.member.Now < end; l.member.Begin(l.member.Now + time.Millisecond) {
+				l.pollFeeds()
+				link.arrived(link.travelling.Flying())
+			}
+			return f.next > uint64(c.values)
+		}
+		if soon := readBy(time.Second); soon == c.yields || !readBy(5*time.Second) {
+			t.Errorf("%s: the reader is at %d, and had all within a second: %v", name, f.next, soon)
+		}
+	}
+}
