@@ -3,7 +3,8 @@ package leader
 import "time"
 
 // A backlog of up to briefChunks times ChunkBytes can be read out within a recovery's five seconds, and those go before other Bodies' inputs.
-const briefChunks = 8
+// A longer one yields to its end, which is when no reader has wanted any for yieldTime.
+const briefChunks, yieldTime = 12, time.Second
 
 // pumpQueue serves the feeds that have something to send. Backlogs are read for one slice of the host's loop at most,
 // since other Bodies' values wait meanwhile. The feeds that are left go first next time.
@@ -19,7 +20,7 @@ func (l *Leader) pumpQueue() {
 			continue
 		}
 		if !read && later == 0 {
-			yields = m.Condition.Shared && l.saved.StoredBytes()-l.saved.KeyedBytes() > int64(briefChunks*m.Tuning.ChunkBytes)
+			yields = l.drainYields()
 		}
 		if yields {
 			rest = l.drainRest()
@@ -38,6 +39,15 @@ func (l *Leader) pumpQueue() {
 	if l.queue, l.drainRests = l.queue[:later], rest > 0; later > 0 {
 		m.WakeAt(m.Now + rest)
 	}
+}
+
+func (l *Leader) drainYields() bool {
+	m := l.member
+	if !m.Condition.Shared || m.Now >= l.yieldsUntil && l.saved.StoredBytes()-l.saved.KeyedBytes() <= int64(briefChunks*m.Tuning.ChunkBytes) {
+		return false
+	}
+	l.yieldsUntil = m.Now + yieldTime
+	return true
 }
 
 func (l *Leader) drainRest() time.Duration {

@@ -62,8 +62,9 @@ type feeds struct {
 	recheck    bool
 	unwatchDue time.Duration
 	// drainRests is set while readers of a backlog wait for drain.
-	drain      credit.Drain
-	drainRests bool
+	drain       credit.Drain
+	drainRests  bool
+	yieldsUntil time.Duration
 }
 
 // feedIndex has the first feed of each stream.

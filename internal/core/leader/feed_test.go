@@ -104,7 +104,7 @@ func TestOnlyALongBacklogOnASharedHostYieldsToSlowCommits(t *testing.T) {
 	for name, c := range map[string]struct {
 		values         int
 		shared, yields bool
-	}{"long": {160, true, true}, "brief": {100, true, false}, "at home": {160, false, false}} {
+	}{"long": {220, true, true}, "brief": {100, true, false}, "at home": {220, false, false}} {
 		saved := coretest.LedgerWithBacklog(t, slices.Repeat([]int{size}, c.values)...)
 		l, link := looped(saved)
 		l.member.Condition.Shared, l.took = c.shared, 100*time.Millisecond
@@ -117,7 +117,7 @@ func TestOnlyALongBacklogOnASharedHostYieldsToSlowCommits(t *testing.T) {
 			}
 			return f.next > uint64(c.values)
 		}
-		if soon := readBy(time.Second); soon == c.yields || !readBy(5*time.Second) {
+		if soon := readBy(time.Second); soon == c.yields || !readBy(7*time.Second) {
 			t.Errorf("%s: the reader is at %d, and had all within a second: %v", name, f.next, soon)
 		}
 	}
