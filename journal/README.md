@@ -163,6 +163,7 @@ today's are in [performance](../docs/performance.md).
 | [The whole fleet beside the release](final-fleet.md) | Both builds on the same 800 cores, and the density that five machines hold. |
 | [A fleet on one machine](fleet-disk.md) | The disk limits it before the processor does. Runs at 15, 18 and 24 Bodies a core, and what compression could save. |
 | [A cheaper input](fleet-cost.md) | A wave takes one step on each host and fewer rounds, and its memory is asked for ahead. How dense a machine may be. |
+| [What each value costs](value-cost.md) | Writes are sifted before they are indexed, and a heap grows over minutes. Gathering scattered work and profile-guided builds lost. |
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |
 | [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
 | [A rest between waves](cadence.md) | Crowded hosts keep their queues short in time, and give each Body an equal share. |
