@@ -24,7 +24,7 @@ This is that command's profile with seed 101, without and with the changes, in Â
 | Page faults and huge pages | 0.31 | 0.29 | 0 | The heap is still growing |
 | All, with the cost of waves | 6.99 | 6.79 | | |
 
-The rows overlap where they allocate. In a profile of the whole, no line of the project's own code had over 0.7%, and only two had over 0.3%.
+The rows overlap where they allocate. In a profile of the whole, the prefetching loops had 4%. No other line of the project's own code had over 0.7%, and only two had over 0.3%.
 
 ## What each change gains by itself
 

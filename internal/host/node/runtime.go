@@ -29,7 +29,7 @@ const (
 	// They are spaced further if they would scan over scanRate bytes a second beyond one Body's, up to mostGarbage.
 	scanRate    = 3 << 20
 	mostGarbage = 512 << 20
-	// Fresh memory costs as much as filling it with garbage thirty times, and a host needs its time most just after its start.
+	// Fresh memory can cost as much as collecting its garbage twenty times, and a host needs its time most just after its start.
 	// So it has firstGarbage, and earns garbageGrowth for each second at work. See journal/value-cost.md.
 	firstGarbage, garbageGrowth = 128 << 20, 1 << 20
 	// The heap of a few Bodies has less than smallScan with pointers.
