@@ -41,7 +41,7 @@ func (c *Crowd) Hold(at time.Duration, bodies *Bodies) time.Duration {
 	if queues := c.hold > 0 || 2*c.late > c.waves; many(bodies.Busy.Load()) || queues && many(bodies.Active.Load()) {
 		c.sharedUntil = at + sharedTime
 	}
-	if bodies.shared.Store(c.Shared(at)); at-c.began < longestHold {
+	if at-c.began < longestHold {
 		return c.hold
 	}
 	switch {

@@ -29,11 +29,7 @@ type pacer struct {
 }
 
 // Bodies counts those of all of a host's loops. One that is active has work, though it may get too few turns to be busy.
-type Bodies struct {
-	Busy, Active atomic.Int64
-	// shared is what the host's Crowd last found.
-	shared atomic.Bool
-}
+type Bodies struct{ Busy, Active atomic.Int64 }
 
 // census counts the tasks that have busyTurns in one span of time. mine is this loop's share of the last total.
 type census struct{ number, counting, mine int64 }
@@ -66,11 +62,7 @@ func (c *census) count(a *activity, number int64, total *atomic.Int64) {
 // restUntil is when a round may follow the one that began at the given time. Loops wake on the same
 // beat, so that they share syncs too.
 func (p *pacer) restUntil(began time.Duration) time.Duration {
-	bodies := p.bodies.Busy.Load()
-	if p.bodies.shared.Load() { // Longer waves leave fewer Bodies busy, just when rests are needed most.
-		bodies = max(bodies, p.bodies.Active.Load())
-	}
-	if period := period(bodies); period >= minPeriod {
+	if period := period(p.bodies.Busy.Load()); period >= minPeriod {
 		return began.Truncate(period) + period
 	}
 	return 0

@@ -63,19 +63,6 @@ func counted(busy, active int64) *Bodies {
 	return bodies
 }
 
-func TestASharedHostRestsInFullThoughLongWavesLeaveFewBodiesBusy(t *testing.T) {
-	var crowd Crowd
-	bodies := counted(5, 60)
-	p := pacer{bodies: bodies}
-	crowd.Hold(0, bodies)
-	if bodies.Busy.Store(2); p.restUntil(0) != maxPeriod {
-		t.Errorf("it rests for %v", p.restUntil(0))
-	}
-	if crowd.Hold(sharedTime, bodies); p.restUntil(0) != 0 {
-		t.Errorf("with many Bodies that do little, it rests for %v", p.restUntil(0))
-	}
-}
-
 // The host gets a core four times a second, so no Body ever has enough turns to be busy.
 func TestAHostWithTooFewTurnsForItsBodiesKnowsThatItIsCrowded(t *testing.T) {
 	const ms = time.Millisecond
