@@ -54,8 +54,8 @@ func (h *Host) watchSurroundings() {
 			found.hunger = hunger.review(h.loop.Worked(), processCPU())
 		}
 		found.shared, found.crowded = h.crowded(found.hunger)
-		// One thread costs latency, so it is for when cores are short and longer waves can save no more.
-		h.loop.SetCrowded(found.hunger != lag.Fed && h.holdsLongest())
+		// One thread costs latency. So it is for a host that rests anyway, or when cores are short and longer waves can save no more.
+		h.loop.SetCrowded(found.shared && h.mayRest() || found.hunger != lag.Fed && h.holdsLongest())
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
 			old.diskFree != found.diskFree || old.of != found.of || old.calendar != found.calendar ||

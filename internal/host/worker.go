@@ -76,6 +76,8 @@ func (h *Host) crowded(hunger lag.Hunger) (shared, crowded bool) {
 	return h.waves.Shared(at), hold > 0 || hunger != lag.Fed && h.waves.Shared(at)
 }
 
+func (h *Host) mayRest() bool { return h.transport.Sessions() >= restingPeers }
+
 func (h *Host) holdsLongest() bool {
 	h.waves.Lock()
 	defer h.waves.Unlock()
@@ -129,7 +131,7 @@ func (w *worker) round() {
 	}
 	due := w.scheduler.Due()
 	w.mu.Unlock()
-	if restUntil > at && w.host.transport.Sessions() >= restingPeers {
+	if restUntil > at && w.host.mayRest() {
 		w.host.loop.Rest(restUntil - at)
 	}
 	if due <= at {
