@@ -51,7 +51,7 @@ func (c *Client) housekeep(ticked bool) (again bool) {
 	}
 	if l := c.link; l.usable() {
 		if c.acks.send(l); len(c.due)+l.out.Len() > 0 {
-			// While waves leave, what a tick finds can go with the next. If none comes, the next tick sends it.
+			// While waves leave, what a tick finds can go with the next. If none comes, a later tick sends it.
 			if again = true; !l.holding && c.now() >= l.wavesUntil {
 				l.nudge()
 			}
