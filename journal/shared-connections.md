@@ -74,4 +74,17 @@ The manual says that the smoke waits, and an author who would rather give up the
 The order test's programs seldom have this shape: 15 values were skimmed in 1,000 seeds. The story `shared-connection` draws it every time, and skims about 700 in 1,000.
 Its programs also put `"pass"` on joins that need none. The judge's rule that such a join "lets others pass only what is stuck" does not hold behind an open join, with these fixes switched off too (seed 9701505), so it is no longer applied there.
 
-Seed 1956 of that story still fails, with nothing stopped and nothing skimmed. Two results of one value pass an ordinary join, and the second is pushed behind an older value of another source that came late. Their later paths then keep the join's order. Rule 3 allows that, but the judge knows only the case in which the second was itself overtaken. We read this from the trace, and left the judge as it is.
+Seeds 1956 and 9911103 of that story still fail, with nothing stopped and nothing skimmed. Two results of one value pass an ordinary join, and the second is pushed behind an older value of another source that came late. Their later paths then keep the join's order. Rule 3 allows that, but the judge knows only the case in which the second was itself overtaken. We read this from their traces, and left the judge as it is.
+
+## Runs of new seeds
+
+| Story | Seeds | Code | Failed |
+|---|---|---|---|
+| `order` | 9300001 to 9304000 | Before the bit left comparisons | 2: that mistake, and one of the judge's |
+| `order` | 9500001 to 9504000 | With that fixed | 0 |
+| `order` | 9900001 to 9902000 | `7e2a300c` | 0 |
+| `shared-connection` | 9600001 to 9603000 | Before the judge's rule on `"pass"` was narrowed | 2, both by that rule |
+| `shared-connection` | 9910001 to 9912000 | `7e2a300c` | 1, the seed above |
+| Each seed's own | 2,000 from 9800001 and 9801001 | `7e2a300c` | 0 |
+
+One fleet of 60 Bodies went through a storm and churn with the seed 88231, on two busy cores. Before, two recoveries were late only behind another source. Afterwards none was late, and 13 outputs were excused.
