@@ -40,12 +40,30 @@ func TestACopyOfTheCoopsFolderGivesTheSealedCopy(t *testing.T) {
 	server, pi := pair(t)
 	key, body := o.enrol("maple", server), bodyOf(server)
 	burn(server, pi)
+	o.moveDisk()
+	o.requireRestore(body, key)
+}
+
+// The refill's base must replace the log that the disk has kept.
+func TestACopyOfTheCoopsFolderIsRefilledWhileTheHomeLives(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server, pi := pair(t)
+	key, body := o.enrol("maple", server), bodyOf(server)
+	server.Await("a margin", Whole)
+	o.moveDisk()
+	burn(server, pi)
+	o.Host.Stop()
+	o.Run()
+	o.requireRestore(body, key)
+}
+
+func (o *office) moveDisk() {
 	o.Host.Stop()
 	data := filepath.Join(o.Dir, "data")
-	Must(t, os.Rename(data, data+".old"))
-	Must(t, os.CopyFS(data, os.DirFS(data+".old")))
+	Must(o.T, os.Rename(data, data+".old"))
+	Must(o.T, os.CopyFS(data, os.DirFS(data+".old")))
 	o.Reboot()
-	o.requireRestore(body, key)
 }
 
 // flipBase changes one bit in the stopped co-op's largest file of state.

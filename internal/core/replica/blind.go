@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -70,6 +71,19 @@ func (r *Replica) Blind() bool { return r.meta.blindness != sighted }
 
 // TakeBlind is Take for a replica that is to be Blind. What an earlier one could read goes when the first base has come.
 func (r *Replica) TakeBlind(replicaID uint64) { r.take(replicaID, blindAndEmpty) }
+
+// keptLogSince is the first version in which an empty blind replica may have the entries of an earlier one on its disk.
+const keptLogSince version.Number = 7
+
+// mayKeepSealedLog reports whether the log can stay for SalvageSealed when the replica starts over.
+// Raft never sees it again. No log has an entry 1, so a base comes before any other entry, and that resets it.
+func (r *Replica) mayKeepSealedLog() bool {
+	if !r.Blind() || r.meta.standing == Damaged {
+		return false
+	}
+	v, err := readVault(r.Storage.State, &meta{}, nil)
+	return err == nil && v.outline != nil && v.outline.Version >= keptLogSince
+}
 
 // SavedView is the view of the replica's own data: its ledger's, or a blind one's outline. It may be nil.
 func (r *Replica) SavedView() *view.View {

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -49,13 +50,15 @@ type seat struct {
 
 func openerOf(id uint64) seal.Opener { return seal.OpenerOf([]byte{byte(id)}) }
 
-func newTrio(t *testing.T) *trio {
+func newTrio(t *testing.T) *trio { return newTrioAt(t, view.BlindVersion) }
+
+func newTrioAt(t *testing.T, number version.Number) *trio {
 	c := &trio{T: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)).Uint64}
 	state := testkit.Memory{}
 	first, err := ledger.New(state, 0, record.Found{Founder: view.Member{Name: "server"}}, 1)
 	testkit.Must(t, err)
 	v := first.View
-	v.Version = view.BlindVersion
+	v.Version = number
 	v.Members[0].SealKey, v.Holders.Voters = openerOf(server).Reader(), []uint64{server, laptop, coop}
 	v.Members = append(v.Members,
 		view.Member{ID: laptop, Name: "laptop", Key: ident.Key{laptop}, ReplicaID: laptop, SealKey: openerOf(laptop).Reader()},

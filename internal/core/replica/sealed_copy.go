@@ -64,7 +64,7 @@ func (r *Replica) SealedCopy() *SealedCopy {
 }
 
 // SalvageSealed is SealedCopy for a replica that is stopped, or may take no part. Since it only reads, it asks for no standing.
-// One that has started over still has its last base, until the next has come.
+// One that has started over still has its last base, and from version 7 the log after it, until the next has come.
 func SalvageSealed(storage disk.Storage) (*SealedCopy, error) {
 	stored, extents, err := storage.Log.Load()
 	if err != nil {
@@ -81,7 +81,7 @@ func SalvageSealed(storage disk.Storage) (*SealedCopy, error) {
 	}
 	c.commit = c.base.Index
 	for _, extent := range extents {
-		if extent.Index == c.last()+1 && m.blindness == blindWithBase {
+		if extent.Index == c.last()+1 {
 			c.unsettled = append(c.unsettled, extent.Term)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -116,20 +115,33 @@ func TestANewReaderOpensACopyThatGetsNoBase(t *testing.T) {
 
 // See journal/bugs/moved-disk-gives-no-sealed-copy.md.
 func TestABlindReplicaThatStartsOverGivesItsLogToo(t *testing.T) {
-	if known.Bug(t, "the copy has gone back") {
-		return
+	c := newTrioAt(t, keptLogSince)
+	c.propose(server)
+	c.run(everything)
+	had := c.at(coop).Last().Index
+	for id := uint64(40); id <= 41; id++ {
+		c.at(coop).TakeBlind(id)
+		c.run(between(0, 0))
+		if c.seats[coop].boot(); c.at(coop).Last() != (Position{}) {
+			t.Errorf("replica %d counts the log up to %v as its own", id, c.at(coop).Last())
+		}
+		copied, err := SalvageSealed(c.at(coop).Storage)
+		testkit.Must(t, err)
+		if testkit.Must(t, unsealWith(copied, openerOf(laptop))); copied.last() < had {
+			t.Errorf("the copy has gone back from entry %d to %d", had, copied.last())
+		}
+		copied.Close()
 	}
+}
+
+// The release before would take those entries for damage.
+func TestABlindReplicaOfVersion6StartsOverWithoutItsLog(t *testing.T) {
 	c := newTrio(t)
 	c.propose(server)
 	c.run(everything)
-	r := c.at(coop)
-	had := r.Last().Index
-	r.TakeBlind(40)
+	c.at(coop).TakeBlind(40)
 	c.run(between(0, 0))
-	copied, err := SalvageSealed(r.Storage)
-	testkit.Must(t, err)
-	defer copied.Close()
-	if copied.last() < had {
-		t.Errorf("the copy has gone back from entry %d to %d", had, copied.last())
+	if _, extents, err := c.at(coop).Storage.Log.Load(); err != nil || len(extents) > 0 {
+		t.Errorf("the log has %d entries (%v)", len(extents), err)
 	}
 }
