@@ -136,7 +136,7 @@ func (r *Replica) switchBase(restartsLog bool) (then func()) {
 	a := v.arriving
 	a.switching, r.meta.area, r.meta.blindness = true, spareArea(old), blindWithBase
 	return func() {
-		v.base, v.arriving, r.checkpoint = a.manifest, nil, a.Position
+		v.base, v.arriving, v.inherited, r.checkpoint = a.manifest, nil, false, a.Position
 		if restartsLog {
 			r.log.reset(a.Position)
 		}

@@ -51,6 +51,8 @@ type vault struct {
 	envelopes map[seal.KeyID]Position
 	base      manifest
 	arriving  *arrival
+	// inherited is set while the replica has no base, and its disk has the copy of an earlier one.
+	inherited bool
 	// From coveringAt until a cover is synced, messages are kept in deferred.
 	covering   bool
 	coveringAt time.Duration
@@ -75,14 +77,14 @@ func (r *Replica) TakeBlind(replicaID uint64) { r.take(replicaID, blindAndEmpty)
 // keptLogSince is the first version in which an empty blind replica may have the entries of an earlier one on its disk.
 const keptLogSince version.Number = 7
 
-// mayKeepSealedLog reports whether the log can stay for SalvageSealed when the replica starts over.
-// Raft never sees it again. No log has an entry 1, so a base comes before any other entry, and that resets it.
-func (r *Replica) mayKeepSealedLog() bool {
+// hasCopyToKeep reports whether the disk has a sealed copy that can stay for SalvageSealed when the replica starts over.
+// Raft never sees its log again. No log has an entry 1, so a base comes before any other entry, and that resets it.
+func (r *Replica) hasCopyToKeep() bool {
 	if !r.Blind() || r.meta.standing == Damaged {
 		return false
 	}
-	v, err := readVault(r.Storage.State, &meta{}, nil)
-	return err == nil && v.outline != nil && v.outline.Version >= keptLogSince
+	v, err := readVault(r.Storage.State, &meta{blindness: blindWithBase, area: r.meta.area}, nil)
+	return err == nil && v.outline.Version >= keptLogSince
 }
 
 // SavedView is the view of the replica's own data: its ledger's, or a blind one's outline. It may be nil.
@@ -256,7 +258,10 @@ func (r *Replica) skipApplies() {
 // appendStock follows a blind replica's answer to an append with what the leader needs in order to tell when a base is due.
 func (r *Replica) appendStock(dst []byte) []byte {
 	base := &r.vault.base
-	return wire.AppendUints(dst, base.Index, base.audience, uint64(r.log.bytesAfter(base.Index)))
+	if dst = wire.AppendUints(dst, base.Index, base.audience, uint64(r.log.bytesAfter(base.Index))); r.vault.inherited {
+		return wire.AppendBool(dst, true)
+	}
+	return dst
 }
 
 func (r *Replica) pollVault() {

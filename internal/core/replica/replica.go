@@ -146,7 +146,7 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 			return err
 		}
 		if r.meta.blindness == blindAndEmpty { // Any entries are those of the replica before, and go with its base.
-			extents = nil
+			extents, r.vault.inherited = nil, r.hasCopyToKeep()
 		}
 	} else if r.meta.hasState {
 		if r.ledger, err = ledger.OpenUpTo(cmp.Or(r.Newest, version.Newest), r.Storage.State, r.meta.area); err != nil {
@@ -306,13 +306,14 @@ func (r *Replica) Take(replicaID uint64) { r.take(replicaID, sighted) }
 
 func (r *Replica) take(replicaID uint64, blindness blindness) {
 	r.halt()
-	count, keepsLog := r.meta.chain.Last().Count, blindness == blindAndEmpty && r.mayKeepSealedLog()
+	r.vault.inherited = blindness == blindAndEmpty && r.hasCopyToKeep()
+	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
 	r.meta.blindness = blindness
 	r.synced, r.savedTerm, r.checkpoint, r.unloaded, r.copied = 0, 0, Position{}, Position{}, false
 	r.handing, r.handedBack = false, false
 	r.log.reset(Position{})
-	r.write(disk.Batch{Reset: !keepsLog}, nil)
+	r.write(disk.Batch{Reset: !r.vault.inherited}, nil)
 }
 
 // halt stops all work that is under way, and makes its callbacks do nothing.

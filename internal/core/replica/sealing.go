@@ -59,6 +59,8 @@ type sealing struct {
 type stock struct {
 	told                     bool
 	base, audience, logBytes uint64
+	// inherited is its vault's.
+	inherited bool
 }
 
 // ForBlind reports whether a message is of a kind that a blind replica may be sent.
@@ -168,7 +170,7 @@ func (r *Replica) receiveFromBlind(from uint64, data []byte) {
 }
 
 func (r *Replica) noteStock(from uint64, in *wire.Reader) {
-	if told := (stock{true, in.Uint(), in.Uint(), in.Uint()}); in.Err() == nil && from == r.sealing.to {
+	if told := (stock{true, in.Uint(), in.Uint(), in.Uint(), in.More() && in.Bool()}); in.Err() == nil && from == r.sealing.to {
 		r.sealing.stock = told
 	}
 }

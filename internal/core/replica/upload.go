@@ -76,9 +76,9 @@ func (r *Replica) opensOnlyWithBase(late bool) bool {
 	return r.ledger.View.Version < earlySupplyVersion && r.ledger.Term != r.leading && (late || !r.ledger.View.Holders.Majority(atHome))
 }
 
-// awaitBlobs follows the making of an upload's image. A first base replaces nothing, and so need not wait.
+// awaitBlobs follows the making of an upload's image. A disk's first base replaces nothing, and so need not wait.
 func (r *Replica) awaitBlobs(u *upload) {
-	if stock := r.sealing.stock; stock.told && stock.base == 0 || !r.ledger.KeepsBlobs() || r.ledger.View.BlobSecret().IsZero() {
+	if stock := r.sealing.stock; stock.told && stock.base == 0 && !stock.inherited || !r.ledger.KeepsBlobs() || r.ledger.View.BlobSecret().IsZero() {
 		return
 	}
 	l, err := ledger.Open(u.image.snapshot, u.image.area)

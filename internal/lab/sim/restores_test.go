@@ -56,3 +56,25 @@ func TestAHolderThatIsBehindTheLogStaysWholeWhileANewLeaderWaitsForIt(t *testing
 	t.Parallel()
 	requireSeeds(t, 2, returnBehindTheLog((*world).leader))
 }
+
+// See journal/bugs/moved-disk-gives-no-sealed-copy.md.
+func TestAMovedDiskStaysWholeWhileItIsRefilled(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	requireSeeds(t, 2, func(seed uint64) Result {
+		return runRestores(Config{Seed: seed}, func(r *restorer) {
+			r.wait(5 * time.Second)
+			had := r.newest.MemberByKey(r.remote.key).ReplicaID
+			back := r.harm("moved disk", r.remote, false, func() { r.remote.drive.lineage.Copied++ })
+			r.wait(5 * time.Second)
+			back()
+			for deadline := r.now + 10*time.Second; r.now < deadline; r.wait(100 * ms) {
+				r.check()
+			}
+			v := r.leader().process.member.View()
+			if has := v.MemberByKey(r.remote.key).ReplicaID; has == had || !v.Holders.Votes(has) {
+				r.fail("the disk has not been refilled")
+			}
+		})
+	})
+}
