@@ -13,7 +13,7 @@ So under a large state that kept changing, no position was ever whole, and the r
 |---|---|
 | It picks a position as its *goal*, pins that one's blobs on its own disk, and sends them to the end. | Otherwise a state that changes faster than the uplink never arrives. |
 | A former program or key of state is dropped only once a later goal has been reached. | A new leader need not know which position was whole: it keeps all that is there until its own first goal. |
-| A base waits for the blobs of its own position, unless it is the first. | It replaces all earlier positions. |
+| A base waits for the blobs of its own position, unless it is the disk's first. | It replaces all earlier positions. |
 | Nothing is dropped while the program is missing. | The restore then ends before that deploy, and needs the values that waited there. |
 | A goal is given up if the present state lacks only some of the same blobs. | The holder may have no room for a state that the owner has since cleared. |
 

@@ -8,6 +8,11 @@
 
 **Fix.** Reading needs no standing. If no blind replica is at work, the host reads the copy straight from the store (`replica.SalvageSealed`), as `recover` does for a holder at home.
 
-**What remains.** If the home lives, such a disk starts over and is refilled. Until the new base has come it gives its last base, without the log that followed. `recover` says how old that is, and refuses if a large program of that time has since been dropped. `TestABlindReplicaThatStartsOverGivesItsLogToo` is marked to fail.
+**During a refill.** If the home lives, such a disk starts over. At first that emptied its log, so the copy went back to its last base. The refill's base then came ahead of its large state, since the leader took it for a first one, and the simulator restored no page at all.
 
-**Tests.** `TestACopyOfTheCoopsFolderGivesTheSealedCopy` and `TestABlindReplicaThatStartsOverGivesItsLastBase`.
+From version 7 the old log stays on the disk, unseen by Raft, until the new base resets it. The replica tells the leader that it has inherited a copy, and the base then waits for its blobs like any later one.
+Before version 7 it still starts empty, since `78350ae1` would take those entries for damage.
+
+**Cost.** The refill needs room beside the old log too, and its base starts only once the large state has arrived.
+
+**Tests.** `TestACopyOfTheCoopsFolderGivesTheSealedCopy` and `TestABlindReplicaThatStartsOverGivesItsLastBase`. For the refill, `TestABlindReplicaThatStartsOverGivesItsLogToo` was marked to fail, and `TestAMovedDiskStaysWholeWhileItIsRefilled` failed with the log alone kept.
