@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // When a host with many Bodies returns, their backlogs and their missed logs compete for the same machines. So the
@@ -49,15 +50,20 @@ func (l *Leader) ReviewReturns() {
 	m.Replica.Postpone(l.postponed)
 }
 
-// catchUpAt is when a peer's replica may have a snapshot. One without state, which may be replacing a lost disk, waits only for a backlog.
+// catchUpAt is when a peer's replica may have a snapshot. While a holder may be being replaced, it waits only for a backlog.
 func (l *Leader) catchUpAt(p *peers.Peer) (at time.Duration) {
-	if l.member.Condition.Shared && !p.Greeting.Installing {
-		at = p.GreetedAt + copyDelay + l.ownPartOf(copySpread)
+	if spread := p.GreetedAt + copyDelay + l.ownPartOf(copySpread); l.member.Now < spread && l.member.Condition.Shared && !replaces(l.saved.View, p) {
+		at = spread
 	}
 	if l.drains() && l.saved.StoredBytes() > int64(l.member.Tuning.ChunkBytes) {
 		at = max(at, min(l.drainsUntil, p.GreetedAt+timing.PostponeTime))
 	}
 	return at
+}
+
+// replaces reports whether a change of holders may be waiting for a peer.
+func replaces(v *view.View, p *peers.Peer) bool {
+	return p.Greeting.Installing || len(v.Holders.Outgoing) > 0 || slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring })
 }
 
 // maySoonPlace reports whether some components have no host, while a member is back that the saved plan does not have yet.
