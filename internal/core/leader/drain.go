@@ -41,9 +41,10 @@ func (l *Leader) pumpQueue() {
 	}
 }
 
+// drainYields is false while a holder is replaced, since its successor must wait for the backlog to go, or copy it.
 func (l *Leader) drainYields() bool {
 	m := l.member
-	if !m.Condition.Shared || m.Now >= l.yieldsUntil && l.saved.StoredBytes()-l.saved.KeyedBytes() <= int64(briefChunks*m.Tuning.ChunkBytes) {
+	if !m.Condition.Shared || l.replaces() || m.Now >= l.yieldsUntil && l.saved.StoredBytes()-l.saved.KeyedBytes() <= int64(briefChunks*m.Tuning.ChunkBytes) {
 		return false
 	}
 	l.yieldsUntil = m.Now + yieldTime
