@@ -155,6 +155,7 @@ today's are in [performance](../docs/performance.md).
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The cost of an input](input-cost.md) | What a full fleet spends on each stage, what each change saved, and what lost. A runner's state outlasts a plan. |
 | [The cost of a round](round-cost.md) | What a round costs beside the release, the budget by part, and why small changes cannot halve it. |
+| [The cost of a wave](wave-cost.md) | Its messages, bytes and writes, before and after. A step names the values that it was fed, and longer rests lost. |
 | [Spent values](spent-values.md) | An entry leaves out the values that it consumes itself. |
 | [A crowded loop](crowded-loop.md) | On a full machine, a host keeps its rounds on one thread. |
 | [Where the time goes](where-the-time-goes.md) | The whole fleet, by phase and by machine. A tenth of the machines starve, and the Bodies on the others wait for them. |

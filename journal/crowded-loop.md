@@ -43,6 +43,7 @@ Being crowded proved too wide a condition. `ce90e549` paused the hosts of 60 Bod
 Beside an older build on the same cores, p99 was also up to twice as long, though other changes came between those two.
 
 So the mode is now a last resort: the host must be starved, and already hold waves for the full 300 ms. The overloaded fleets of the table were in that state, to judge by their latency. **The gain was not measured again under the narrower rule.**
+A shared host with 16 peers or more [now has the mode always](wave-cost.md#what-each-change-gains-by-itself).
 
 ## What such a fleet writes
 

@@ -35,7 +35,7 @@ three orders of magnitude below that peak, and pays for idle cores in watts.
 
 Moving it whenever another holder is busier would add a pause and a plan after most losses, and in
 a storm each Body is allowed three plans. A deploy pauses the Body anyway. After a loss the order of
-campaigning usually finds the right leader for free.
+campaigning usually finds the right leader for free. A busier member that has only just joined [is waited for](wave-cost.md#what-each-change-gains-by-itself).
 
 ## Ranks
 

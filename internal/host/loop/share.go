@@ -32,8 +32,8 @@ type share struct {
 	several bool
 }
 
-// SetCrowded says whether work queues for the machine's cores. Another thread would then only join that queue, and a job
-// that seems slow has mostly been preempted. So the driver keeps all jobs until it is nearly full itself. See journal/crowded-loop.md.
+// SetCrowded says whether work queues anyway, for the machine's cores or through rests. Another thread would then gain little,
+// and a job that seems slow may only have been preempted. So the driver keeps all jobs until it is nearly full itself. See journal/crowded-loop.md.
 func (l *Loop) SetCrowded(crowded bool) { l.share.crowded.Store(crowded) }
 
 // Crowded reports whether a job had better finish its work than start a goroutine for it.
