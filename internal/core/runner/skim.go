@@ -82,7 +82,8 @@ func (in *inlet) mayTake() bool {
 // skim starts and ends the unit's skimmers, and has each inlet pass over what is not its own. No errand may be using them.
 func (u *unit) skim() {
 	g := u.runner.graph
-	may := u.wary && g.Language >= stall.OthersSince && g.Bypass(u.index).Mixed
+	// Timers wait for the parked value, which could then cancel those of a later one. See journal/bugs/skimmed-value-is-cancelled.md.
+	may := u.wary && g.Language >= stall.OthersSince && g.Bypass(u.index).Mixed && !g.Bypass(u.index).Timed
 	u.skims = may
 	for i := range u.inlets {
 		in := &u.inlets[i]

@@ -132,6 +132,36 @@ func TestAnOutputThatIsLeftWithOneInputRepeatsNoValueThatWasSkimmed(t *testing.T
 	o.shows("out", "99 12 98")
 }
 
+const calmEnd = `debounce "all" {; from = [urgent, cars]; for = "100ms";}`
+
+// The timers wait for the photo, which would cancel that of a later smoke.
+func TestAValueDoesNotPassAnotherThatWouldCancelItsTimer(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{calmEnd, `merge "met" { from = [urgent, cars] }; debounce "all" {; from = met; for = "100ms";}`} {
+		o := smokeBehindAPhoto(t, sharedWith(plainEnd, end))
+		o.without()
+		o.without()
+		o.shows("out", "12 99")
+	}
+}
+
+func TestAnotherSourcePassesOnItsWayToTimers(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has , not 99") {
+		return
+	}
+	smokeBehindAPhoto(t, sharedWith(plainEnd, calmEnd)).shows("out", "99")
+}
+
+func smokeBehindAPhoto(t *testing.T, source string) *owner {
+	o := newOwner(t, source)
+	o.without("cars")
+	o.tellLater("photos", "2")
+	o.without("cars")
+	o.tellLater("smoke", "99")
+	o.without("cars")
+	return o
+}
+
 func TestAnotherSourceStillPassesAfterADeploy(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "out has 99, not 99 98") {
 		return
@@ -185,8 +215,10 @@ func TestSkimmingTakesEachValueOnceAndInOrderThroughAnyPlans(t *testing.T) {
 				}
 				o.advance(o.sites[random.IntN(len(o.sites))])
 			}
-			if random.IntN(2) == 0 {
-				o.rest()
+			if random.IntN(2) != 0 {
+				continue
+			}
+			if o.rest(); end == plainEnd { // A custom kind may have timers, so the smoke waits there.
 				o.showsOf(func(n int) bool { return n < 0 }, smoke)
 			}
 		}

@@ -27,6 +27,8 @@ type Bypass struct {
 	// Exposed is set in front of a bypassed join that keeps its inputs in order, for what is Tied. A value that it let
 	// others pass would fall behind on that path only.
 	Exposed bool
+	// Timed is set for a component that may have timers, and for all in front of one.
+	Timed bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
 	// Unties is nil unless it is Open and has no state. It marks the links whose values may pass the Bound ones' on a later connection.
@@ -59,6 +61,7 @@ func bypassesOf(components []Component) []Bypass {
 			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
 			b.Open = loose && !b.Strict
 		}
+		b.Timed = b.Timed || mayHaveTimers(&components[c])
 		b.Awaited = b.Awaited || b.Strict && funnels[c] == PlainFunnel
 		orders := b.Bypassed && (b.Strict || funnels[c] != NoFunnel) && components[c].IfStuck != Pass
 		for from := range ways.into(c) {
@@ -70,6 +73,7 @@ func bypassesOf(components []Component) []Bypass {
 		for from := range ways.through(c) {
 			beforeStrict[from] = beforeStrict[from] || beforeStrict[c] || b.Strict
 			found[from].Awaited = found[from].Awaited || b.Awaited
+			found[from].Timed = found[from].Timed || b.Timed
 		}
 	}
 	for c := range found {
@@ -87,6 +91,8 @@ func bypassesOf(components []Component) []Bypass {
 	}
 	return found
 }
+
+func mayHaveTimers(c *Component) bool { return c.Edge == Inner && !c.Plain }
 
 // ways has sets of sources, by component. An effect is the source of its answers, and no value stems from a setting.
 type ways struct {
@@ -136,7 +142,7 @@ func traceWays(components []Component) *ways {
 		}
 	}
 	for c := range slices.Backward(w.tied) {
-		if component := &components[c]; component.Edge == Inner && !component.Plain {
+		if mayHaveTimers(&components[c]) {
 			w.timed[c].Or(&w.timed[c], &w.tied[c])
 		}
 		for from := range w.into(c) {
