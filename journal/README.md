@@ -168,6 +168,7 @@ today's are in [performance](../docs/performance.md).
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |
 | [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
 | [A rest between waves](cadence.md) | Crowded hosts keep their queues short in time, and give each Body an equal share. |
+| [Replacing a holder on crowded hosts](replacement.md) | Its time is the queue's, so no commit was cut. Sends wait while the holders change. |
 | [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
 | [The order of a return](return-order.md) | What a Body needs starts first, and a backlog is read a slice at a time. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |

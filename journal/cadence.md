@@ -1,6 +1,6 @@
 # A rest between waves
 
-**On crowded hosts a Body now rests between its waves, and the host turns away what comes too early.** At about 1.3 times capacity that took a fleet's violations from between 43 and 125 to none in most runs. At twice capacity it serves ten times as much as before, but some recoveries are still late.
+**On crowded hosts a Body now rests between its waves, and the host turns away what comes too early.** At about 1.3 times capacity that took a fleet's violations from between 43 and 125 to none in most runs. At twice capacity it serves ten times as much as before, but some recoveries are still late. The figures under "The rule" have [since changed](#sooner-back-to-work).
 
 ## The problem
 
@@ -115,7 +115,7 @@ Two runs without the change came first, with seed 401. With 145 Bodies there was
 
 - The change served more in five pairs of nine, and the second four cores did in seven. It did better in all three pairs with 270 Bodies, which tempted us, and then much worse with 250.
 - **The rests had already removed most of the cause.** With seed 407 the whole run had 48,000 heartbeats, or about 700 for each second of load, and 29,000 with the change. Before the rests, heartbeats and their answers were 2,600 a second.
-- **The rests move the cliff, and do not remove it.** With 270 Bodies and seed 408 both builds served almost nothing, and some Bodies had not become whole 20 s after the load. All violations in these runs were of that kind or late recoveries.
+- **The rests moved the cliff, and did not remove it.** With 270 Bodies and seed 408 both builds served almost nothing, and some Bodies had not become whole 20 s after the load. All violations in these runs were of that kind or late recoveries.
 
 We also read the code for opening first the members that complete a majority. A restarted host already [replays first for a Body whose client waits](catch-up.md#a-host-that-restarts-with-sixty-busy-bodies), and a member that commits or the plan wait for already has its turns first. We did not measure what a stricter order would add.
 
@@ -126,3 +126,59 @@ We also read the code for opening first the members that complete a majority. A 
 - The connections of one Body share one account, so a client that ignores its rests can crowd out a heavy one that heeds them. A Body whose clients use several members gets a share at each.
 - A client that marks new batches as repeats is bounded only by credit.
 - Not built: opening first the members that complete a majority, and a join that names whom it replaces. No hold, hunger level or class was removed, since the rule is switched on by the same signs of a crowd, and no removal was measured.
+
+## Sooner back to work
+
+Counters for each second showed three faults in the rule above. The first was [that the fullest hosts never applied it](bugs/fullest-host-is-not-crowded.md), which was the cliff.
+The second was at 0.9 times capacity. After a burst of 2 s, 480,000 values were refused over the next 5 s, while a third of the cores idled and waves took 30 ms. The third was that waves of 2 KiB earned no rest in a queue of a second.
+
+These changes are all in `e7d1eeeb`. We chose them on a model of one queue with bursts, since single runs differ by more than each gains. Its score is the share served, as a mean over loads of 0.6 to 2 times capacity. The earlier rule scored 0.805.
+
+| Change | Score with that alone |
+|---|---|
+| A wave that would be alone under way may come 1 s before the end of a rest, so a client that heeds rests is seldom turned away. So may the first after a plan. | 0.826 |
+| After an answer within 80 ms, a client that leaves values out cuts its period to a third. The score is for a half. | 0.818 |
+| Under a hold, the next wave waits for a receipt, for up to 2 s. The score is for 1 s. | 0.838 |
+| Each wave above a trickle is charged 32 KiB more, and a share is 20 KiB. The model has no small waves. | 0.809 |
+| The mean is over 800 ms, in place of 1,200. | 0.014 more, beside the others |
+| A client that rests backs off if its own wave took 300 ms too long. The model has no such queue. | No change |
+| A very late wave lengthens the period in proportion. A first rest only spaces the waves. | No change, and less time above 500 ms |
+
+Together they score 0.92. On hosts, the first four took the unserved inputs of one seed at 0.9 times capacity from 7.4% to 4.7%, where `78350ae1` had 4.5%. A later draft had 7.4% again on that seed.
+The model rejected never refusing a wave that is alone (0.875 against 0.908), a client that waits until it would be admitted (0.887), and larger shares. Taking the lesser of the mean and the last answer gained nothing beside the shorter mean.
+
+**The runs** used the command above on three cores of a VM that others were loading, whose speed varied by a third or more. `78350ae1` serves about 85 Bodies there. These are all of them, in order within each row. Builds from `c3` on also have other work on cost and returns, so they do not show these changes alone.
+*Nice* marks runs whose hosts had a niceness of 10, [so that the lab had time](replacement.md#where-the-time-goes).
+
+| Build | Bodies (seed) | Violations | Served | Not served in the churn, % | Worst replacement, s |
+|---|---|---|---|---|---|
+| `78350ae1` | 60 (526); 75 (505); 75 (508) | 0; 0; 2 | 288; 337; 351 | 0.2; 4.5; 0.4 | 2.6; 3.1; 1.8 |
+| | 85 (523); 90 (503); 110 (521); 165 (508) | 11; 44; 25; 110 | 319; 243; 341; 55 | 22; 39; 30; 93 | 8.7; 22; 9.4; 19 |
+| `4e02b0f3` | 75 (505); 90 (503); 150 (504) | 0; 0; 0 | 326; 332; 495 | 7.4; 17; 34 | 2.1; 11; 3.5 |
+| | 165 (508); 180 (502) | 2; 31 | 422; 263 | 46; 70 | 3.7; 19 |
+| | 200; 230 (501), on four cores | 51; 61 | 408; 418 | 48; 54 | 14; 14 |
+| `c1`: a draft of the first five changes | 75 (505); 180 (502); 180 (506), nice | 0; 49; **1,376** | 336; 132; 27 | 4.7; 85; 97 | 1.9; 44; 60 |
+| `c2`: with the client's own delay | 180 (502) | 9 | 230 | 73 | 6.9 |
+| `c3`: with the crowd's sign mended | 120 (507); 180 (502); 180 (506), nice, twice | 0; 37; 109; 74 | 491; 229; 213; 265 | 17; 74; 73; 67 | 5.8; 18; 20; 20 |
+| `c4`: backing off in proportion | 75 (505); 180 (506), nice | 0; 57 | 324; 279 | 7.4; 65 | 1.7; 16 |
+| `e7d1eeeb` | 75 (508); 165 (508) | 0; 3 | 351; 438 | 0.5; 44 | 0.9; 4.0 |
+| `f13569d7`: sends wait for a change of holders | 170 (506), nice | 66 | 265 | 65 | 16 |
+| `baeedf49`: [no lost campaigns](bugs/vote-overtakes-greeting.md) | 170 (506), nice | 16 | 333 | 56 | 15 |
+| `4b360408`: a new leader serves first | 170 (506), nice | 27 | 364 | 52 | 15 |
+| | 85 (523); 110 (521); 110 (524) | 0; 0; 0 | 397; 416; 396 | 2.5; 15; 17 | 2.8; 3.6; 21 |
+| | 170 (522); 170 (525) | **7**; 0 | 318; 495 | 58; 39 | 4.6; 4.9 |
+| `c6be5bfc` | 60 (526) | 0 | 287 | 0.6 | 4.5 |
+
+Seed 506 has a replacement and a restart within a split, and a loss as it ends. The 21 s were one Body's wait for a majority. The last change showed no gain in its one run; we keep it since a second election was in 5 to 10 of the late recoveries of each of three earlier runs.
+
+**What is still late** at twice capacity follows a return. A restarted host greets for a Body that lacks a majority only 3 to 4 s after it is up. After a split, each hop takes about a second for 5 s, though the load is down to a tenth. A profile of a split's start had no large part.
+
+**No hold was removed.** Each pair ran at once on the same four cores, through a calm. Cells are µs for a served input, with the hold and without.
+
+| Hold | 70 Bodies each | 90 each |
+|---|---|---|
+| Clients gather values for up to 300 ms | 5.3; **6.2** | |
+| A crowded leader waits 200 ms for steps | 6.0; 5.8 | 5.1; **5.6** |
+| A crowded window is wider | 5.8; 5.9 | 5.1; 5.0 |
+
+The last looks needless in a calm. But on two cores each, with 90 Bodies, the fleet without it served 107,000 a second against 258,000, and no churn was run without it. Two other such pairs were too noisy to read. The scheduler's classes and the levels of hunger were not tried.

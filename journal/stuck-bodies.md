@@ -17,7 +17,7 @@ The schedule follows from the seed, so each Body's faults could be laid beside t
 | Its leader kept resigning | 5 | 8, and 19 of the 51 |
 | It still made plans in the last 30 s, and was probably late | 18 | Not known |
 
-The nine outputs of [the run of 768](fleet-disk.md#through-a-storm-and-churn) remain untraced, since its logs were not kept.
+The nine outputs of [the run of 768](fleet-disk.md#through-a-storm-and-churn) remain untraced, since its logs were not kept. [A later collapse](replacement.md#outputs-that-still-lacked-values) gave the same sign.
 
 **Nobody vouched.** The lab's owners vouched with a token. A host refuses that while a removal is in a log and not saved, since it may end the token, and says to run the command on the host.
 A replacement is such a removal, and the lab gave up before the refusal came. Real hosts showed that refusal, and took the host's own key. That those Bodies had such a removal is inferred, since their logs do not say. The lab now vouches on the host.

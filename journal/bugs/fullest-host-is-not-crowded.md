@@ -9,4 +9,4 @@ A starving host kept the sign if it had had it, but one that was overloaded from
 
 **Fix.** While most of a host's waves are late, or it holds them, five Bodies with four turns in 2 s are enough. A host with fewer Bodies, or without a queue, is as before.
 
-**Test.** `TestAHostWithTooFewTurnsForItsBodiesKnowsThatItIsCrowded`. The same seed then had 109 violations, with other changes to the rests beside this one.
+**Test.** `TestAHostWithTooFewTurnsForItsBodiesKnowsThatItIsCrowded`. The same seed then had 109 violations, with [other changes](../cadence.md#sooner-back-to-work) beside this one.

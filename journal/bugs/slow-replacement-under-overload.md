@@ -8,7 +8,9 @@
 
 **Fix.** [A Body on crowded hosts rests between its waves](../cadence.md), and the host refuses what comes too early. At 1.3 times capacity the worst replacement took 2.3 to 5.6 s in three runs, against 6.3 to 47 s.
 
-**Left.** At twice capacity it took 3.1, 5.3 and 27 s, against 44 to 56 s. Three later runs on a busy VM took [7.8, 47 and 50 s](../cadence.md#fewer-heartbeats-showed-no-gain).
-`TestABodyThatRestsReplacesAHolderWithinTenSeconds` is marked to fail. Its simulated hosts know that they are crowded, and about half of its seeds take 10 to 16 s. `TestCrowdedHosts` still shows late recoveries, on simulated hosts that do not know that they are crowded.
+The fullest hosts [did not apply that rule](fullest-host-is-not-crowded.md), so at twice capacity it could still take 50 s. [That and three other waits](../replacement.md) are mended, and two runs at twice capacity took 4.6 and 4.9 s.
+
+**Left.** With a split across it, a replacement at twice capacity took 15 s, of which 5 were the split's.
+`TestABodyThatRestsReplacesAHolderWithinTenSeconds` is marked to fail. Its simulated hosts know that they are crowded, and a quarter of its seeds take 10 to 15 s. `TestCrowdedHosts` still shows late recoveries, on simulated hosts that do not know that they are crowded.
 
 **Tests.** `TestTwiceTheLoadLeavesTheQueueShortAndTheMachineBusy`, `TestACrowdedHostTurnsAwayAClientThatDoesNotRest`, `TestAfterARestOnlyASenderThatWaitsSendsItsOldValues`, `TestTheBrokerRestsAfterALateStepOnlyOnACrowdedHost` and, in the simulator, `TestBodiesThatRestKeepTheirPromises`.
