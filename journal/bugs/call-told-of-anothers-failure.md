@@ -37,4 +37,7 @@ A value that waits through an edit is read by the new program's note. If the edi
 ## Still open
 
 The compiler follows no function, `for` or index, and no `parse`, `script` or custom kind. A call whose id has come into an inner record that way still gets 504 if it fails there, which is true but unhelpful. To keep `call` at the top of the value avoids it.
-`TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved` is marked to fail.
+An independent tester (a model) showed that an index as plain as `value["order"]` is enough, and so is a join with a source that has no calls, such as `from = [wrapped, other]`, since all ways must agree.
+To pass over such a source would be a few lines, but its values may quote another call's id in the same field, which would bring back the wrong answer above.
+
+`TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved`, `TestACallLearnsOfAFailureWhoseIDAnIndexHasMoved` and `TestACallLearnsOfAFailureBehindAJoinWithASourceWithoutCalls` are marked to fail.

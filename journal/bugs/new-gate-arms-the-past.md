@@ -38,3 +38,24 @@ So we took the option that had lost above. "Nearly every edit" was too dark: onl
 Seven tests of twins and keys had expected no question for a new gate, panel or sum that got waiting values. They now expect it for that block, and still none for the kept ones.
 
 **Tests.** `TestANewReaderGetsNoValueFromBeforeItsDeploy` was marked to fail. `TestADeployAsksBeforeANewReaderGetsWhatWasDueEarlier` failed without the present time. `TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew` guards the other side.
+
+## A healthy Body asked, and a request did not
+
+An independent tester (a model) found two faults in that fix.
+
+**Busy timers.** On three healthy hosts with links of 20 ms and 100 values a second, a deploy that only added an output behind a `delay`, `window`, keyed `debounce` or fast `interval` waited 3 s and was refused, in 10 of 10 tries. `78350ae1` never asks.
+Word that a timer has fired takes time to reach the leader, so by its present time some timer of a busy block is always overdue.
+
+An overdue timer now counts only if its block has no host, is paused, or may wait for a block that is (`preview.mayBeStopped`).
+
+| Other option (argued, not built) | Why not |
+|---|---|
+| Count only what was due when the deploy's first try began | The first try would always fail, and a large program or a slow link leaves no time for a second. The request would also need a new field. |
+| Allow a timer to be a little late | It is a grace period, which some link exceeds. |
+
+**Cost.** Nothing asks about the overdue timers of a block that the leader takes to be running: its host has just died or returned, or lacks the memory to go on. A new reader then gets what they give, as in `78350ae1`.
+
+**Made requests.** Three values waited as the actions of a `request` whose server answered 429. A new `fold` behind it counted them, with no question, since we had looked only at connections and inboxes. Actions that wait or are in doubt now count too.
+The log does not tell an action that is turned away from one that is under way, so a `request` that is never idle is one of the [paths that never empty](deploy-asks-on-paths-that-never-empty.md).
+
+**Tests.** `TestADeployAsksAboutAnOverdueTimerOnlyIfItsBlockIsStopped` and `TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests` failed before.

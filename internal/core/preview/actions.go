@@ -59,9 +59,8 @@ const (
 
 // holding lists the effects that hold actions with a fate.
 func holding(b *judge.Metadata, k *judge.Carry, wanted fate) (effects []int) {
-	for c, old := range k.Components {
-		outbox := k.Graph.Nodes[c].Outbox
-		if old != graph.None && outbox != graph.None && k.Streams[outbox] != graph.None && holdsActions(b, old) && slices.Contains(fates(b, k, c), wanted) {
+	for c := range k.Components {
+		if keepsActions(b, k, c) && slices.Contains(fates(b, k, c), wanted) {
 			effects = append(effects, c)
 		}
 	}
@@ -140,6 +139,12 @@ func holdsActions(b *judge.Metadata, c int) bool {
 	component, outbox := &b.Graph.Components[c], b.Graph.Nodes[c].Outbox
 	return component.Edge == shape.Effect && outbox != graph.None && (b.Gone(outbox) < b.Flows[outbox].Head ||
 		slices.ContainsFunc(b.Doubts, func(d record.Doubt) bool { return d.Component == component.Name }))
+}
+
+// keepsActions is holdsActions by new position, for the actions that outlast a deploy.
+func keepsActions(b *judge.Metadata, k *judge.Carry, c int) bool {
+	old, outbox := k.Components[c], k.Graph.Nodes[c].Outbox
+	return old != graph.None && outbox != graph.None && k.Streams[outbox] != graph.None && holdsActions(b, old)
 }
 
 func anyHoldsActions(b *judge.Metadata) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // A new connection starts at the end of its stream, so what still waits in front of that stream comes to it as new.
@@ -14,7 +15,7 @@ import (
 
 // inheriting lists the first components to keep, show or act on what a new connection brings from before the deploy.
 // A slot that only fills does none of that, since it ends on the same value however late it begins.
-func inheriting(b *judge.Metadata, k *judge.Carry, queued Queued) (components []int) {
+func inheriting(b *judge.Metadata, k *judge.Carry, queued Queued, paused []int) (components []int) {
 	g, was := k.Graph, slices.Clone(handover.WithTwins(k.Graph.Components, k.Components))
 	for c := range g.Components {
 		if pairer, paired := shape.Pairer(g.Components, c); paired {
@@ -23,10 +24,11 @@ func inheriting(b *judge.Metadata, k *judge.Carry, queued Queued) (components []
 	}
 	// By component: whether it has yet to emit for something from before the deploy, and whether a new connection brings it that.
 	owes, gets := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
+	stopped := mayBeStopped(b, paused)
 	for range 2 { // and again for what comes round a loop
 		for c, node := range g.Nodes {
 			component := &g.Components[c]
-			owes[c] = k.States[c] != graph.None && b.IsOverdue(k.States[c]) || hasUnread(b, k, queued, node)
+			owes[c] = k.States[c] != graph.None && stopped(k.States[c]) && b.IsOverdue(k.States[c]) || hasUnread(b, k, queued, node) || keepsActions(b, k, c)
 			for input, link := range component.From {
 				if from := link.Component; component.Slot(input) == "" || component.Presents {
 					isNew := owes[from] && isNewConnection(b, k, was[c], c, input)
@@ -42,6 +44,17 @@ func inheriting(b *judge.Metadata, k *judge.Carry, queued Queued) (components []
 		}
 	}
 	return components
+}
+
+// mayBeStopped tells whether a component has no host, is paused, or may wait for one that is. The timers of any other
+// only look overdue, since word of their firing takes time to reach the leader.
+func mayBeStopped(b *judge.Metadata, paused []int) func(c int) bool {
+	stops := stall.Stops{Graph: b.Graph, Plan: &b.View.Plan, Paused: paused}
+	if stops.Plan.Program != b.Graph.Hash {
+		return func(int) bool { return true }
+	}
+	downstream := stops.Downstream()
+	return func(c int) bool { return stops.Has(c) || downstream != nil && downstream[c] }
 }
 
 // hasUnread reports whether values wait in a kept inbox, or at the broker for it.

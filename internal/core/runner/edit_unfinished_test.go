@@ -14,7 +14,7 @@ import (
 func (o *owner) asks(source, want string, offers ...[]string) {
 	o.Helper()
 	deploy := &record.Deploy{Program: o.checked(source, false)}
-	result, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil)
+	result, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil, o.paused)
 	for _, change := range result.Changes {
 		if len(change.Discards) > 0 {
 			deploy.Discard = append(deploy.Discard, change.Component)
@@ -23,7 +23,7 @@ func (o *owner) asks(source, want string, offers ...[]string) {
 	if got := strings.Join(deploy.Discard, " "); got != want || (rejection == nil) != (want == "") {
 		o.Fatalf("it asks about %q, not %q: %v", got, want, result.Changes)
 	}
-	if _, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil); rejection != nil {
+	if _, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil, o.paused); rejection != nil {
 		o.Fatalf("once it is confirmed: %v", rejection)
 	}
 }
@@ -180,7 +180,7 @@ func TestAValueBetweenTwoDeploysIsJudgedByThePresentValueOfTheFirst(t *testing.T
 	o.asks(gate("20")+unrelated, "")
 	former := o.checked(gate("30"), false)
 	former.Edit.InTurn = false
-	if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: former}, nil, nil); rejection == nil {
+	if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: former}, nil, nil, nil); rejection == nil {
 		t.Error("a deploy in language 4 does not wait")
 	}
 	o.asks(gate("30"), "")
@@ -265,6 +265,34 @@ func TestANewReaderGetsNoValueFromBeforeItsDeploy(t *testing.T) {
 			o.shows("out", "10")
 		})
 	}
+}
+
+// At a distance, the leader always knows of some timer of a busy block that is due, and not yet that it has fired.
+func TestADeployAsksAboutAnOverdueTimerOnlyIfItsBlockIsStopped(t *testing.T) {
+	t.Parallel()
+	const base = `input "in" { type = int }; delay "slow" {; from = in; for = "1s";}; output "diary" { from = slow };`
+	const more = `output "out" { from = slow }`
+	o := newOwner(t, base)
+	o.tell("in", "1")
+	o.speculative.Time += int64(time.Second + 100*time.Millisecond)
+	if c, _ := o.speculative.Graph.Index("slow"); !o.speculative.IsOverdue(c) {
+		t.Fatal("the timer is not overdue")
+	}
+	o.asks(base+more, "")
+	o.without("slow")
+	o.asks(base+more, "out")
+}
+
+func TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests(t *testing.T) {
+	t.Parallel()
+	const base = `input "in" { type = int }; request "r" {; from = in; url = "http://shop"; emit = request;}; output "diary" { from = r };`
+	const sum = `fold "sum" {; from = r; start = 0; next = state + value;}; output "out" { from = sum }`
+	o := newOwner(t, base)
+	o.tellLater("in", "1")
+	o.asks(base+sum, "sum")
+	o.asks(base+`output "early" { from = in }`, "")
+	o.endAction("r", 1)
+	o.asks(base+sum, "")
 }
 
 func TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew(t *testing.T) {
