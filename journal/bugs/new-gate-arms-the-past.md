@@ -34,7 +34,7 @@ So we took the option that had lost above. "Nearly every edit" was too dark: onl
 
 **What we first missed.** On a real host the timer's case did not ask. The check went by the time of the last record, and a Body whose only timer has no host writes none. It now has the leader's present time, which also serves the older check for overdue timers at a join.
 
-**Cost.** During an outage more deploys ask, and on [paths that never empty](deploy-asks-on-paths-that-never-empty.md) one that adds a reader always does. An owner who confirms gets the old behaviour.
+**Cost.** During an outage more deploys ask, and on [paths that never empty](deploy-asks-on-paths-that-never-empty.md) one that added a reader always did, until the next fix. An owner who confirms gets the old behaviour.
 Seven tests of twins and keys had expected no question for a new gate, panel or sum that got waiting values. They now expect it for that block, and still none for the kept ones.
 
 **Tests.** `TestANewReaderGetsNoValueFromBeforeItsDeploy` was marked to fail. `TestADeployAsksBeforeANewReaderGetsWhatWasDueEarlier` failed without the present time. `TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew` guards the other side.
@@ -50,12 +50,18 @@ An overdue timer now counts only if its block has no host, is paused, or may wai
 
 | Other option (argued, not built) | Why not |
 |---|---|
-| Count only what was due when the deploy's first try began | The first try would always fail, and a large program or a slow link leaves no time for a second. The request would also need a new field. |
+| Count only the timers that were due when the deploy's first try began | The first try would always fail, and a large program or a slow link leaves no time for a second. |
 | Allow a timer to be a little late | It is a grace period, which some link exceeds. |
 
 **Cost.** Nothing asks about the overdue timers of a block that the leader takes to be running: its host has just died or returned, or lacks the memory to go on. A new reader then gets what they give, as in `78350ae1`.
 
+**Busy connections.** That mended only the `interval`, and 6 of the 10 tries still asked. We had blamed the timers alone, but between two hosts some value is always on its way too.
+So we took another option that had lost above. The leader remembers when it first refused a program (`preview.Tries`), and for the 3 s of that deploy counts only values that had entered by then. A later one is as much from after the deploy as from before it.
+Answers to waiting actions, queued messages and a stopped block's timers enter later than they arose, so the count begins afresh while any of them is in front of a new connection. All 10 tries then passed, in each of two runs, in at most 1.7 s.
+
+The first try still fails, so a link or a program that leaves no time for a second still asks. The leader knows a deploy only by its program, so one that is repeated within 3 s of another's first try goes by that one's time. To send the time with the request would be exact, but needs a new field, which a Body of version 6 cannot use.
+
 **Made requests.** Three values waited as the actions of a `request` whose server answered 429. A new `fold` behind it counted them, with no question, since we had looked only at connections and inboxes. Actions that wait or are in doubt now count too.
 The log does not tell an action that is turned away from one that is under way, so a `request` that is never idle is one of the [paths that never empty](deploy-asks-on-paths-that-never-empty.md).
 
-**Tests.** `TestADeployAsksAboutAnOverdueTimerOnlyIfItsBlockIsStopped` and `TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests` failed before.
+**Tests.** `TestADeployAsksAboutAnOverdueTimerOnlyIfItsBlockIsStopped`, `TestADeployWaitsOnlyForTheValuesFromBeforeItsFirstTry` and `TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests` failed before. `TestADeployCountsLaterValuesIfAnEarlierRequestWasUnanswered` guards the fresh count.

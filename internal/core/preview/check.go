@@ -16,19 +16,19 @@ import (
 
 // CheckDeploy refuses a deploy that would upset waiting values, or leave a component without a present value, unless that is confirmed.
 // offers has those of each member in reach, and paused lists in order the components that the leader holds.
-func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, offers [][]string, queued Queued, paused []int) (record.Result, *record.Rejection) {
+func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, offers [][]string, queued Queued, paused []int, tries *Tries) (record.Result, *record.Rejection) {
 	k := carryToCheck(t, deploy, queued)
 	if k == nil {
 		return record.Result{}, nil
 	}
-	changes := queued.note(&t.Metadata, noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers, queued, paused), k)
+	changes := queued.note(&t.Metadata, noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers, queued, paused, tries), k)
 	return record.Result{Changes: changes}, judge.Unconfirmed(changes, deploy)
 }
 
 // CheckPreview adds to a program's changes what CheckDeploy would ask about.
-func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, offers [][]string, queued Queued, paused []int) []record.Change {
+func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, offers [][]string, queued Queued, paused []int, tries *Tries) []record.Change {
 	if k := carryToCheck(t, &record.Deploy{Program: program}, queued); k != nil {
-		return queued.note(&t.Metadata, noteUpsets(t, changes, k, offers, queued, paused), k)
+		return queued.note(&t.Metadata, noteUpsets(t, changes, k, offers, queued, paused, tries), k)
 	}
 	return changes
 }
@@ -57,12 +57,12 @@ func carryFor(b *judge.Metadata, deploy *record.Deploy) *judge.Carry {
 	return b.CarryTo(g, b.EditOf(deploy.Program))
 }
 
-func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, offers [][]string, queued Queued, paused []int) []record.Change {
+func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, offers [][]string, queued Queued, paused []int, tries *Tries) []record.Change {
 	unprimed := t.Saved().Unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
 	plan, unserved := t.ChangeFor(k, nil).Preview()
 	listed := changeList{changes: changes}
-	upset, needs := unfinished(t, k, plan, unprimed, queued, paused), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
+	upset, needs := unfinished(t, k, plan, unprimed, queued, paused, tries), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
 	for c := range k.Graph.Components {
 		if len(upset[c]) > 0 {
 			change := listed.of(k.Graph.Components[c].Name)
@@ -82,6 +82,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	noteLeftovers(&t.Metadata, &listed, k)
 	noteReplays(&listed, k)
 	noteTokens(&t.Metadata, &listed, k)
+	tries.end(listed.changes)
 	return listed.changes
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/stall"
 )
@@ -15,7 +16,8 @@ import (
 
 // inheriting lists the first components to keep, show or act on what a new connection brings from before the deploy.
 // A slot that only fills does none of that, since it ends on the same value however late it begins.
-func inheriting(b *judge.Metadata, k *judge.Carry, queued Queued, paused []int) (components []int) {
+func inheriting(t *ledger.Speculative, k *judge.Carry, queued Queued, paused []int, tries *Tries) (components []int) {
+	b := &t.Metadata
 	g, was := k.Graph, slices.Clone(handover.WithTwins(k.Graph.Components, k.Components))
 	for c := range g.Components {
 		if pairer, paired := shape.Pairer(g.Components, c); paired {
@@ -24,15 +26,21 @@ func inheriting(b *judge.Metadata, k *judge.Carry, queued Queued, paused []int) 
 	}
 	// By component: whether it has yet to emit for something from before the deploy, and whether a new connection brings it that.
 	owes, gets := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
-	stopped := mayBeStopped(b, paused)
+	// undated is set where some of what is owed has yet to enter, and will then seem to be from after the first try.
+	undated := make([]bool, len(g.Nodes))
+	stopped, began := mayBeStopped(b, paused), tries.join(b, g.Hash)
 	for range 2 { // and again for what comes round a loop
 		for c, node := range g.Nodes {
 			component := &g.Components[c]
-			owes[c] = k.States[c] != graph.None && stopped(k.States[c]) && b.IsOverdue(k.States[c]) || hasUnread(b, k, queued, node) || keepsActions(b, k, c)
+			undated[c] = k.States[c] != graph.None && stopped(k.States[c]) && b.IsOverdue(k.States[c]) || isQueued(b, k, queued, node) || keepsActions(b, k, c)
+			owes[c] = undated[c] || node.Inbox != graph.None && hasEarlier(t, k, node.In+node.Ins-1, began)
 			for input, link := range component.From {
 				if from := link.Component; component.Slot(input) == "" || component.Presents {
 					isNew := owes[from] && isNewConnection(b, k, was[c], c, input)
-					owes[c] = owes[c] || b.WaitsOn(k, node.In+input) || owes[from] && !isNew
+					owes[c] = owes[c] || hasEarlier(t, k, node.In+input, began) || owes[from] && !isNew
+					if undated[c] = undated[c] || undated[from] && !isNew; undated[from] && isNew {
+						tries.forget()
+					}
 					gets[c] = gets[c] || isNew || gets[from] && onlyPassesOn(&g.Components[from])
 				}
 			}
@@ -57,12 +65,18 @@ func mayBeStopped(b *judge.Metadata, paused []int) func(c int) bool {
 	return func(c int) bool { return stops.Has(c) || downstream != nil && downstream[c] }
 }
 
-// hasUnread reports whether values wait in a kept inbox, or at the broker for it.
-func hasUnread(b *judge.Metadata, k *judge.Carry, queued Queued, node graph.Node) bool {
-	if node.Inbox == graph.None || k.Streams[node.Inbox] == graph.None {
-		return false
+// hasEarlier reports whether a value waits on a kept edge that may have entered before the deploy began.
+func hasEarlier(t *ledger.Speculative, k *judge.Carry, edge int, began int64) bool {
+	if waits := t.WaitsOn(k, edge); !waits || began == 0 {
+		return waits
 	}
-	return b.WaitsOn(k, node.In+node.Ins-1) || queued[b.Flows[k.Streams[node.Inbox]].ID] > 0
+	origin, known := t.Waiting(k.Edges[edge])
+	return !known || origin.Time <= began
+}
+
+// isQueued reports whether messages wait at the broker for a kept inbox.
+func isQueued(b *judge.Metadata, k *judge.Carry, queued Queued, node graph.Node) bool {
+	return node.Inbox != graph.None && k.Streams[node.Inbox] != graph.None && queued[b.Flows[k.Streams[node.Inbox]].ID] > 0
 }
 
 // onlyPassesOn also holds for a pairer, which the owner knows by the block that it serves.

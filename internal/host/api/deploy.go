@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/limits"
+	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
@@ -192,16 +193,13 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 	return &next, nil
 }
 
-// finishing is how long a deploy waits for the old program to finish the values that it would upset.
-const finishing = 3 * time.Second
-
 // whenFinished repeats an attempt while it lists such values that are not confirmed, and returns the last.
 func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]record.Change, error)) ([]record.Change, error) {
-	for end := time.Now().Add(finishing); ; {
+	for end := time.Now().Add(preview.Finishing); ; {
 		began := time.Now()
 		changes, err := attempt()
 		// The pause leaves the leader most of its time, however large the program is.
-		next := time.Now().Add(max(4*time.Since(began), finishing/100))
+		next := time.Now().Add(max(4*time.Since(began), preview.Finishing/100))
 		if next.After(end) || !slices.ContainsFunc(changes, func(c record.Change) bool { return c.Unfinished && !slices.Contains(confirmed, c.Component) }) {
 			return changes, err
 		}
