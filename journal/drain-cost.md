@@ -1,5 +1,7 @@
 # A backlog is read out at once, and costs less
 
+**Very long backlogs [now yield](return-order.md#a-sleep) on shared hosts.**
+
 **Decision.** Nothing paces a backlog. [The budget](budget.md) and its deadline are gone, and a drained value costs a quarter to two fifths less.
 Every reader gets one stored chunk before any gets a window.
 After a sleep of 40 s, no recovery was late in 24 runs. **Healthy Bodies still miss their 1%, and longer sleeps are still late.** Three ways of pacing spared the neighbours a little and all made new values later, so the five seconds won.

@@ -13,7 +13,7 @@
 | Members of 65 busy Bodies of 84 return at once | 6 | Every loss was in time, but untouched Bodies had values of **2.6 s**, and 13% of their inputs were not served |
 
 **Cause,** from [earlier profiles](../catch-up.md#a-host-that-restarts-with-sixty-busy-bodies). A host that returns must replay its logs and take in what it missed, for every Body at once, before a commit can count on it.
-That needs processor time which the load already takes.
+That needs processor time which the load already takes. [Ordering that work](../return-order.md) has shortened the wait, and not ended it.
 
 **A fix that failed.** Checkpoints after a quarter as much log, and every 10 s, shorten the replay. The 90 Bodies then took 6.7 to 8.2 s, so it was not kept.
 
