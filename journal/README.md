@@ -170,7 +170,7 @@ today's are in [performance](../docs/performance.md).
 | [A rest between waves](cadence.md) | Crowded hosts keep their queues short in time, and give each Body an equal share. |
 | [Replacing a holder on crowded hosts](replacement.md) | Its time is the queue's, so no commit was cut. Sends wait while the holders change. |
 | [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
-| [The order of a return](return-order.md) | What a Body needs starts first, and copies and long backlogs yield. |
+| [The order of a return](return-order.md) | What a Body needs starts first, and other copies wait. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Checking the shortcuts](checking-shortcuts.md) | Each second form is run beside the plain one, and altered records go through a real ledger. |

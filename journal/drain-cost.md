@@ -1,6 +1,6 @@
 # A backlog is read out at once, and costs less
 
-**Very long backlogs [now yield](return-order.md#a-sleep) on shared hosts.**
+Pacing was [tried once more](return-order.md#a-sleep), and undone.
 
 **Decision.** Nothing paces a backlog. [The budget](budget.md) and its deadline are gone, and a drained value costs a quarter to two fifths less.
 Every reader gets one stored chunk before any gets a window.

@@ -1,5 +1,7 @@
 # The order of a return
 
+**The yielding of long backlogs, marked *kept* below, has been undone,** since it made new values late and did not meet the target.
+
 **Decision.** A restarted host starts its members in the order in which their Bodies need them. On a shared host, a copy that nobody needs waits 1 to 4 s, audits are spread over a minute, and a backlog of over 12 MiB yields to slow commits. Any backlog is read for one slice of the loop at a time.
 After a sleep, every output now delivers within 2 s. **Healthy Bodies still miss their 1% after long or hard sleeps, where yielding also makes new values later.** A return costs about as much CPU as before, and the busiest host's restart can still be late.
 

@@ -5,7 +5,6 @@
 //   - How long is that time? Short while small values share the Body with a flood (Company).
 //   - Who goes next? Senders in turn, and a light one at once (Gate).
 //   - How often may a Body send, on hosts that have too little time for all? So often that it has an equal part of their queues (Cadence).
-//   - How fast may a long backlog be read on such hosts? The more slowly, the longer commits queue (Drain).
 //   - How much may wait on a connection? What its reader lately took in a set time (Backlog).
 //   - How much may a Body use of its host? A slice of the loop (Intake), and its share of the memory and the disk (Memory, DiskLimit).
 //

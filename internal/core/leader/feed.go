@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/prefetch"
@@ -61,10 +60,6 @@ type feeds struct {
 	// recheck is set when a follower's stream or reader may have changed.
 	recheck    bool
 	unwatchDue time.Duration
-	// drainRests is set while readers of a backlog wait for drain.
-	drain       credit.Drain
-	drainRests  bool
-	yieldsUntil time.Duration
 }
 
 // feedIndex has the first feed of each stream.
@@ -177,6 +172,28 @@ func (l *Leader) pollFeeds() {
 	l.speculative.Tidy()
 	if l.unwatchDue != timing.Never && l.member.Due(max(l.unwatchDue, l.openedAt+timing.UnwatchDelay)) {
 		l.unwatchIdle()
+	}
+}
+
+// pumpQueue reads backlogs only for a slice of the host's loop, on which other Bodies' values wait meanwhile. The rest have the next turn.
+func (l *Leader) pumpQueue() {
+	later, read := 0, false
+	for i := 0; i < len(l.queue); i++ { // A feed may queue again.
+		f := l.queue[i]
+		if f.drains && !f.closed {
+			if spent, slice := l.member.Env.Turn(); read && spent > slice {
+				l.queue[later], later = f, later+1
+				continue
+			}
+			read = true
+		}
+		if f.queued = false; !f.closed {
+			l.pump(f)
+		}
+	}
+	clear(l.queue[later:])
+	if l.queue = l.queue[:later]; later > 0 {
+		l.member.WakeAt(l.member.Now)
 	}
 }
 

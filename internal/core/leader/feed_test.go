@@ -98,27 +98,3 @@ func TestABacklogIsReadOutASliceOfTheLoopAtATime(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALongBacklogOnASharedHostYieldsToSlowCommits(t *testing.T) {
-	const size = 64 << 10
-	for name, c := range map[string]struct {
-		values                   int
-		shared, retiring, yields bool
-	}{"long": {220, true, false, true}, "brief": {100, true, false, false}, "at home": {220, false, false, false}, "in a replacement": {220, true, true, false}} {
-		saved := coretest.LedgerWithBacklog(t, slices.Repeat([]int{size}, c.values)...)
-		l, link := looped(saved)
-		l.member.Condition.Shared, l.took, saved.View.Members[0].Retiring = c.shared, 100*time.Millisecond, c.retiring
-		f := &feed{link: link, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 1000 * size}
-		l.openFeed(f)
-		readBy := func(end time.Duration) bool {
-			for ; l.member.Now < end; l.member.Begin(l.member.Now + time.Millisecond) {
-				l.pollFeeds()
-				link.arrived(link.travelling.Flying())
-			}
-			return f.next > uint64(c.values)
-		}
-		if soon := readBy(time.Second); soon == c.yields || !readBy(7*time.Second) {
-			t.Errorf("%s: the reader is at %d, and had all within a second: %v", name, f.next, soon)
-		}
-	}
-}

@@ -42,8 +42,6 @@ type proposer struct {
 	// quickest is the least time that a commit has taken, and timing is set while progressAt is when one began.
 	quickest time.Duration
 	timing   bool
-	// took is the last wait for a commit.
-	took time.Duration
 }
 
 // waiter says who is told when a record is saved. The sends of one entry whose operations are consecutive share one.
@@ -237,9 +235,6 @@ func (l *Leader) Applied(result record.Result, rejection *record.Rejection) {
 		l.quickest, l.timing = min(cmp.Or(l.quickest, took), took), false
 	}
 	w := l.waiters[0]
-	if l.took = cmp.Or(l.member.Now-l.progressAt, l.took); l.drainRests {
-		l.drain.Saved(w.size)
-	}
 	l.waiters[0], l.waiters, l.applied = waiter{}, l.waiters[1:], 0
 	l.progressAt, l.unsavedBytes = l.member.Now, l.unsavedBytes-w.size
 	l.storage.Applied(w.size)

@@ -52,7 +52,7 @@ func (l *Leader) ReviewReturns() {
 
 // catchUpAt is when a peer's replica may have a snapshot. While a holder may be being replaced, it waits only for a backlog.
 func (l *Leader) catchUpAt(p *peers.Peer) (at time.Duration) {
-	if spread := p.GreetedAt + copyDelay + l.ownPartOf(copySpread); l.member.Now < spread && l.member.Condition.Shared && !p.Greeting.Installing && !l.replaces() {
+	if spread := p.GreetedAt + copyDelay + l.ownPartOf(copySpread); l.member.Now < spread && l.member.Condition.Shared && !replaces(l.saved.View, p) {
 		at = spread
 	}
 	if l.drains() && l.saved.StoredBytes() > int64(l.member.Tuning.ChunkBytes) {
@@ -61,10 +61,9 @@ func (l *Leader) catchUpAt(p *peers.Peer) (at time.Duration) {
 	return at
 }
 
-// replaces reports whether the holders are changing, or a member is on its way out.
-func (l *Leader) replaces() bool {
-	v := l.saved.View
-	return len(v.Holders.Outgoing) > 0 || slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring })
+// replaces reports whether a change of holders may be waiting for a peer.
+func replaces(v *view.View, p *peers.Peer) bool {
+	return p.Greeting.Installing || len(v.Holders.Outgoing) > 0 || slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring })
 }
 
 // maySoonPlace reports whether some components have no host, while a member is back that the saved plan does not have yet.
