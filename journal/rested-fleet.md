@@ -6,3 +6,75 @@
 2. Five machines cannot show a tail, and a neighbourhood's 25 processes share them. Twenty-five is the least on which each has its own, as in the whole fleet. Which kinds of violation remain there, and why?
 3. Five machines refused inputs while a third of their cores idled, whenever other VMs took a third of one. A busy loop does not mimic that. Where does a wave then wait? Ten machines with counters, which switch between designs by the clock, can say.
 4. Do all 12,000 Bodies then keep their promises on 800 cores?
+
+@@SUMMARY@@
+
+## The runs that led there
+
+All had 120 Bodies and ten processes on each VM of 8 cores, and the whole fleet's other flags. Each had new machines, and **what other VMs took from those decides more than the build does,** so the rows do not compare builds.
+
+| Machines | Build (seed) | Taken by other VMs in the churn, %: mean; worst machine | Violations | Churn's recovery: p99; worst, s | Not served in the churn, % |
+|---|---|---|---|---|---|
+| 5 | `4e02b0f3` (77101) | 9; 14 | 13 | 1.9; 4.1 | 7.9 |
+| 25 | `cb6f4fce`, with batches, counters and a free queue of 250 ms (77103) | 15; 43 | 776, of which 151 are slow replacements | 4.4; 16 | 15 |
+| 25 | `1be76a30`, with counters, and that queue half of the time (77105) | 5; 20 | 35 | 2.3; 5.5 | 4.5 |
+
+None lost a value, or had an input of unknown outcome. On five machines, twelve of the 13 followed one reboot of a busy host, whose 60 members took 14 s to come up.
+Of the 625 late recoveries on 25, 87% had a member on a machine that was then losing over 30% of its time, and 76% followed a return.
+
+## Where a wave waits
+
+A build with counters ("Try timing each wait of a wave, and switching designs by the clock") ran a calm on ten machines. All its processes changed designs together, every 20 s, so that each design met the same neighbours. A first attempt was void, since we gave its Bodies too little time to form.
+These are means in ms for the design of `4e02b0f3`, by what the machine lost in that second. The round trip is of a datagram between two small programs, and so waits for no host.
+
+| Taken by other VMs, % | Idle, % | Round trip | Inbox | Log write | A wave |
+|---|---|---|---|---|---|
+| Under 10 | 46 | 10 | 1.2 | 8.5 | 38 |
+| 10 to 20 | 27 | 11 | 2.2 | 14 | 51 |
+| 20 to 30 | 22 | 13 | 2.4 | 17 | 56 |
+| 30 to 45 | 12 | 34 | 10 | 72 | 120 |
+| Over 45 | 7 | 75 | 21 | 193 | 333 |
+
+- **The knee is at 30%,** which is about what a machine has to spare. One machine in ten stayed past it for minutes, and others passed it for 20 to 60 s.
+- **The lead does leave.** The worst machine led 111 Bodies, and 60 s later one. Yet it stayed full, with the logs that it follows, the devices that only it has, and the lab's clients.
+- **The disk is not the wait.** On the starved machines among 25 it took 0.7 to 1.1 ms for a write, while a busy host there took 0.3 to 3 s. Each wake-up of a thread and each pass of the loop cost tens of milliseconds.
+
+## What each change gains
+
+| Design | Measured | Kept |
+|---|---|---|
+| **The slower follower gets batches of 500 ms** on shared hosts, and heartbeats once a second (`3bbfb237`) | 60 Bodies, both builds at once on eight cores: 7.3, 6.9 and 7.3 µs an input fell to 6.8, 6.8 and 6.4, with the same latency. | Yes. That follower lags by up to 500 ms, and a commit waits at least 60 ms for it if the other is lost. |
+| **A backlog of log writes stays off the loop** until it is gone (`064b2b10`) | A write on machines that lost over 45% took 114 ms against 151, and at 30 to 45%, 42 against 48. Unserved inputs were level: 10.4% against 9.7%. | Yes, since a repair is several writes in a row. That gain is inferred. |
+| All log writes on a goroutine of their own, while crowded | 153 ms against 151, longer waits elsewhere, and 17% unserved against 9.7% | No |
+| Never keeping a crowded loop on one thread | No steady change in any wait, and 11.8% unserved against 9.7% | No. [The opposite](wave-cost.md) was kept. |
+| A free queue of 250 ms, not 80 (`0e14e2f3`) | Unserved on ten machines: 4.5% against 6.0%. On 25, through churn: 2.4% against 3.7%, but 23 late recoveries against 12. | No |
+
+"Try keeping the log's writes off a slow loop" has the third.
+
+**The free queue is a real trade.** A Body whose only sensor is on a starved machine meets 200 to 300 ms whatever it sends, so its rests refuse inputs for little. We therefore ran both on [the even overload](cadence.md#runs), six fleets at once on a quiet VM, with the seeds 8302 to 8307.
+Only the third turn was undisturbed for both builds. In the first, the VM's host took a tenth of the longer queue's time, and in the second, two of its fleets gave no report, for a reason that was not kept.
+
+| Bodies | 80 ms, all six seeds: violations | Third turn, 80 ms: unserved, %; worst recovery, s | 250 ms: the same | 250 ms, all seeds: violations |
+|---|---|---|---|---|
+| 100 | 0, 0, 0, 1, 0, 0 | 1.0, 11; 1.6, 2.7 | 0.2, 5.7; 1.5, 2.5 | 1, 6, 0, –, 0, 0 |
+| 130 | 0, 6, 2, 6, 0, 0 | 5.1, 19; 2.2, 3.2 | 6.7, 17; 3.1, 4.0 | 14, 5, –, 2, 0, 0 |
+| 200 | 32, 15, 38, 102, 1, 31 | 51, 67; 2.8, 5.6 | 54, 65; **24, 9.9** | 134, 175, 22, 58, 6, 31 |
+
+The five seconds come before the inputs, so 80 ms stays. Pricing by the commit's delay, which is what a repair waits for, might give both. It was not built.
+
+**Not built: giving a starved holder's seat to a standby.** Only a Body with exactly four members that store would gain, since three have no standby and five already have a spare. That is perhaps a quarter of them, and each swap costs two plans.
+
+**Wrong guesses.** We took the idle cores for a sign that one thread held a busy host back, and more threads made it worse. We also expected a slow network on starved machines, whose median round trip was mostly under 100 ms while writes took seconds.
+
+## One machine
+
+    bodylab fleet --seed 8201 --bodies 960 --full 960 --hit 160 --processes 50 --tick 100ms --threads 4 --warm-up 10s --calm 10s --closing 20s --scenario storm,churn --duration 60s --dir /dev/shm
+
+The builds took turns on a quiet VM of 32 cores, whose host disturbed the first run. Neither had a violation.
+
+| Build | Not served in the churn, % | Worst recovery, s | Worst resuming, s | Saved, millions of 780 | CPU an input in the calm, µs |
+|---|---|---|---|---|---|
+| `4e02b0f3` | 13; 5.4; 8.0 | 3.4; 2.2; 2.6 | 3.9; 2.7; 2.8 | 585; 734; 723 | 5.6; 5.7; 5.9 |
+| `064b2b10` | 1.5; 2.2; 1.8 | 1.8; 2.1; 1.6 | 2.1; 2.0; 2.6 | 754; 753; 755 | 5.6; 5.8; 5.7 |
+
+The CPU is level because hosts spend what they save on shorter waves.
