@@ -2,6 +2,8 @@ package host
 
 import (
 	"context"
+	"fmt"
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"maps"
 	"slices"
 	"sync"
@@ -36,6 +38,15 @@ func (h *Host) watchSurroundings() {
 	tick := time.NewTicker(surveyEvery)
 	defer tick.Stop()
 	var hunger hunger
+	var worked, cpu time.Duration
+	extra := func() string {
+		s := h.surroundings.Load()
+		_, hold := h.WaveGap()
+		w, c := h.loop.Worked(), processCPU()
+		defer func() { worked, cpu = w, c }()
+		return fmt.Sprintf(" worked=%d cpu=%d hunger=%d hold=%d crowded=%t one=%t", (w - worked).Milliseconds(), (c - cpu).Milliseconds(), s.hunger, hold.Milliseconds(), s.crowded, h.loop.Crowded())
+	}
+	probe.Extra.Store(&extra)
 	for {
 		old := h.surroundings.Load()
 		found := &surroundings{addrs: old.addrs, hunger: old.hunger, calendar: old.calendar}
@@ -55,7 +66,7 @@ func (h *Host) watchSurroundings() {
 		}
 		found.shared, found.crowded = h.crowded(found.hunger)
 		// One thread costs latency, so it is for when cores are short and longer waves can save no more.
-		h.loop.SetCrowded(found.hunger != lag.Fed && h.holdsLongest())
+		h.loop.SetCrowded(found.hunger != lag.Fed && h.holdsLongest() && !probe.On('L'))
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
 			old.diskFree != found.diskFree || old.of != found.of || old.calendar != found.calendar ||

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +86,9 @@ func (h *Host) holdsLongest() bool {
 func (w *worker) post(l *MemberRun, e schedule.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if l.task.FirstAt == 0 {
+		l.task.FirstAt = now()
+	}
 	if w.scheduler.Add(&l.task, e) {
 		w.job.Wake()
 	}
@@ -171,6 +175,10 @@ func (w *worker) take(at time.Duration) (l *MemberRun, able bool) {
 	}
 	if l = task.Owner.(*MemberRun); l.opening.Load() || l.ending() || l.body.frozen.Load() {
 		return l, false
+	}
+	if task.FirstAt != 0 {
+		probe.Note("inbox", at-task.FirstAt)
+		task.FirstAt = 0
 	}
 	w.events = w.scheduler.Take(task, w.events)
 	l.body.use(w.events)

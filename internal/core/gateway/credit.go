@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"slices"
 	"time"
 
@@ -104,6 +105,12 @@ func (g *Gateway) pace(op *operation, receipt *service.Receipt, path credit.Path
 	if replanned { // Outputs may have had nothing since a loss, and only the next wave can end that.
 		g.cadence.Admit()
 	}
+	probe.Note("queue", g.cadence.Queue())
+	for range op.ticket.Weight >> 13 {
+		probe.Note("wave", now-op.launchedAt)
+		probe.Note("rest", op.rest)
+	}
+	probe.Note("kb", time.Duration(op.ticket.Weight)*time.Microsecond)
 }
 
 // turnAway refuses a new wave if its Body has to rest, before any host has worked on it.

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"slices"
 	"time"
 
@@ -215,6 +216,9 @@ func (l *Leader) takeEntry() []byte {
 func (l *Leader) cutEntry() draft {
 	entry := l.entry
 	if entry.size > 0 {
+		if l.flowing {
+			probe.Note("open", l.member.Now-l.entryBegan)
+		}
 		entry.spent = l.speculative.EndEntry()
 		l.entry, l.awaited, l.flowing, l.lastRecords = draft{}, false, false, len(entry.records)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"slices"
 	"time"
 
@@ -113,6 +114,7 @@ func (r *Replica) rate(w write) {
 	if len(w.entries) == 0 {
 		return
 	}
+	probe.Note("write", r.Owner.Now()-w.began)
 	r.pace.note(w, r.Owner.Now(), r.Owner.Strain())
 }
 

@@ -7,6 +7,7 @@
 package loop
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,7 @@ type Loop struct {
 	// guardedUntil is when relieve is called, or 0. The driver has not slept long since activeSince.
 	guardedUntil, activeSince time.Duration
 	closed                    bool
+	wokeAt                    time.Duration
 }
 
 // New starts a Loop. Where the system cannot poll for it, sockets keep their own goroutines.
@@ -185,6 +187,7 @@ func (l *Loop) await() {
 	at := now()
 	idle, until, rest := len(l.next) == 0 && l.timers.next() > at, l.timers.next(), l.restUntil-at
 	l.pass++
+	probe.Note("pass", at-l.wokeAt)
 	for _, j := range l.next {
 		l.push(j, j.stage)
 	}
@@ -215,6 +218,7 @@ func (l *Loop) await() {
 	l.mu.Lock()
 	l.asleep = false
 	woke := now()
+	l.wokeAt = woke
 	if idle {
 		l.dozing.note(woke - at)
 	}

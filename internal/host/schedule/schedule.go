@@ -36,7 +36,8 @@ type Event struct {
 // Task is one Body's place on a loop. With nothing to do it costs the loop nothing.
 type Task struct {
 	// Owner is for the caller.
-	Owner any
+	Owner   any
+	FirstAt time.Duration
 
 	inbox                   []Event
 	scheduled, urgent, over bool

@@ -263,7 +263,7 @@ type bin struct {
 }
 
 func newTrack(phases []phaseCost) *track {
-	const mostBins = 20 // in a phase, which keeps a long run's digest small
+	const mostBins = 80 // in a phase, which keeps a long run's digest small
 	var t track
 	for _, p := range phases {
 		for from := p.From; from < p.To; from += max(time.Second, (p.To-p.From)/mostBins) {
