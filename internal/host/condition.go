@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"github.com/hearthnet/bodyline/internal/core/probe"
 	"maps"
+	"os"
+	"path/filepath"
+	"runtime/trace"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +42,14 @@ func (h *Host) watchSurroundings() {
 	defer tick.Stop()
 	var hunger hunger
 	var worked, cpu time.Duration
+	var traced bool
 	extra := func() string {
+		if dir := os.Getenv("PROBE_TRACES"); dir != "" && !traced && h.surroundings.Load().hunger >= 3 && len(h.lives()) > 50 && processCPU() > 20*time.Second && processCPU()-cpu > 400*time.Millisecond {
+			traced = true
+			file, _ := os.Create(fmt.Sprintf("%s/%s.%d.trace", dir, filepath.Base(h.options.Dir), time.Now().Unix()))
+			_ = trace.Start(file)
+			time.AfterFunc(4*time.Second, trace.Stop)
+		}
 		s := h.surroundings.Load()
 		_, hold := h.WaveGap()
 		w, c := h.loop.Worked(), processCPU()

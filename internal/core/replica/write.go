@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"slices"
 	"time"
 
@@ -37,7 +38,8 @@ func (r *Replica) write(batch disk.Batch, then func()) *write {
 	r.writes = append(r.writes, write{began: r.Owner.Now(), count: boot.Count, term: r.meta.term, then: then})
 	r.Storage.Log.Append(batch, func(err error) {
 		r.log.finished.Add(1)
-		r.Owner.Post(func() { r.written(err) })
+		at := time.Now()
+		r.Owner.Post(func() { probe.Note("told", time.Since(at)); r.written(err) })
 	})
 	return &r.writes[len(r.writes)-1]
 }

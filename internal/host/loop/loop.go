@@ -187,7 +187,9 @@ func (l *Loop) await() {
 	at := now()
 	idle, until, rest := len(l.next) == 0 && l.timers.next() > at, l.timers.next(), l.restUntil-at
 	l.pass++
-	probe.Note("pass", at-l.wokeAt)
+	for range (at - l.wokeAt) / (2 * time.Millisecond) {
+		probe.Note("pass", at-l.wokeAt)
+	}
 	for _, j := range l.next {
 		l.push(j, j.stage)
 	}

@@ -78,3 +78,6 @@ func (t *Task) Aside(f func()) {
 		t.Wait()
 	}
 }
+
+// Crowded is that of its Loop.
+func (t *Task) Crowded() bool { return t.loop.Crowded() }

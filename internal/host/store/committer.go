@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/probe"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type committer[T any] struct {
 	awaited int // queued jobs with a done
 	running bool
 	task    *loop.Task
+	nudge   chan struct{}
 	wake    chan struct{} // of the goroutine that it keeps
 	timer   *time.Timer   // set while only unawaited jobs are queued
 
@@ -47,6 +49,7 @@ type job[T any] struct {
 	size    int
 	barrier bool // no work, only a done
 	done    func(error)
+	at      time.Time
 }
 
 // submit queues work. If done is nil, the work may linger.
@@ -77,6 +80,7 @@ func (c *committer[T]) flush() {
 func (c *committer[T]) enqueue(j job[T]) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	j.at = time.Now()
 	c.queue = append(c.queue, j)
 	if j.done != nil {
 		c.awaited++
@@ -94,6 +98,10 @@ func (c *committer[T]) scheduleLocked() {
 		}
 		if c.running = true; c.task != nil {
 			c.task.Wake()
+			select {
+			case c.nudge <- struct{}{}:
+			default:
+			}
 		} else if c.wake != nil {
 			c.wake <- struct{}{} // Only the run that this starts ends running, so there is room.
 		} else {
@@ -134,7 +142,7 @@ func (c *committer[T]) moveTo(l *loop.Loop) (_ *loop.Task, leave func()) {
 			t.Wait()
 		}
 	})
-	c.task = task
+	c.task, c.nudge = task, make(chan struct{}, 1)
 	return task, func() {
 		leaving.Store(true)
 		task.Wake()
@@ -156,24 +164,53 @@ func (c *committer[T]) run() {
 	for c.takeGroup() {
 		size := 0
 		for _, j := range c.group {
-			if size += j.size; !j.barrier {
-				c.work = append(c.work, j.work)
-			}
+			size += j.size
 		}
-		// A group that is too large for a direct write has several steps that block. Were each to go aside by itself,
-		// an overloaded host would wait for as many passes of its loop, and take its disk for stalled.
-		if size >= maxDirectFrame {
-			c.task.Aside(c.commitGroup)
-		} else {
+		switch {
+		case c.task.IsAside():
 			c.commitGroup()
+		case probe.On('T') && c.task.Crowded():
+			c.task.Aside(func() {
+				for c.commitGroup(); probe.On('T') && c.task.Crowded(); {
+					if c.takeGroup() {
+						c.commitGroup()
+					} else {
+						select {
+						case <-c.nudge:
+						case <-time.After(200 * time.Millisecond):
+							return
+						}
+					}
+				}
+			})
+		case size < maxDirectFrame:
+			c.commitGroup()
+		default:
+			c.task.Aside(func() {
+				for c.commitGroup(); (probe.On('S') || probe.On('T')) && c.takeGroup(); {
+					c.commitGroup()
+				}
+			})
 		}
 	}
 }
 
 func (c *committer[T]) commitGroup() {
+	for _, j := range c.group {
+		if !j.barrier {
+			c.work = append(c.work, j.work)
+		}
+	}
 	var err error
 	if len(c.work) > 0 {
+		began := time.Now()
 		err = c.commit(c.work)
+		if c.shareOf != nil {
+			for _, j := range c.group {
+				probe.Note("commit", time.Since(began))
+				probe.Note("queued", began.Sub(j.at))
+			}
+		}
 	}
 	for _, j := range c.group {
 		if j.done != nil {
