@@ -170,6 +170,7 @@ today's are in [performance](../docs/performance.md).
 | [A rest between waves](cadence.md) | Crowded hosts keep their queues short in time, and give each Body an equal share. |
 | [Replacing a holder on crowded hosts](replacement.md) | Its time is the queue's, so no commit was cut. Sends wait while the holders change. |
 | [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
+| [The whole fleet, once Bodies rest](rested-fleet.md) | 12,000 Bodies on 800 and 1,200 cores, and where a wave waits on a starved machine. |
 | [The order of a return](return-order.md) | What a Body needs starts first, and other copies wait. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |

@@ -7,7 +7,63 @@
 3. Five machines refused inputs while a third of their cores idled, whenever other VMs took a third of one. A busy loop does not mimic that. Where does a wave then wait? Ten machines with counters, which switch between designs by the clock, can say.
 4. Do all 12,000 Bodies then keep their promises on 800 cores?
 
-@@SUMMARY@@
+**No saved value was missing, and no input unknown, on 800 cores or on 1,200. Neither run was clean.** There were 1,179 and 334 violations, against the 17,069 of [the last run](final-fleet.md), which had other machines that lost less to their neighbours.
+What is left is late recoveries and slow replacements, nearly all beside a machine that had lost about half of its time to other VMs.
+
+The build was `ba81867b`, and the seeds 918273645 and 564738291. The second run had the same 100 machines and 50 more, and a closing of 60 s. [The manual](../docs/fleet.md#at-full-rate) has the command and the figures. No output waited behind another source, since Bodies at full rate have no such join.
+The two runs took about 380 core-hours, and the smaller ones 105.
+
+## Where the time goes
+
+The limits and the shares are counted [as before](where-the-time-goes.md#the-table), but here the tunnel's share is part of the two before it. The shares are percentages of the cores' time, on the nine tenths of the machines that served best.
+
+| Phase | Limit | Half; 90%; last, s | A single one: p50; p99, s | Computing | Kernel | Of those, the tunnel | Idle, on disk | Idle | Taken by other VMs | The last tenth: taken; idle; computing |
+|---|---|---|---|---|---|---|---|---|---|---|
+| *800 cores:* forming | Not counted | 18; 22; 27 | | | | | | | | |
+| Calm, 14 s | 240 cores, and took 409. 0.06 s for an input | | 0.12; refused | 29 | 23 | 6 | 2 | 35 | 11 | 45; 13; 21 |
+| Storm: recovery | 0.1 s | 2.1; 2.9; 4.6 | 0.23; 2.9 | 30 | 23 | 6 | 1 | 34 | 12 | 40; 15; 24 |
+| Return: flow | 0.1 s | 1.1; 2.7; 6.4 | 0.36; 3.1 | 29 | 23 | 6 | 1 | 33 | 14 | 42; 15; 23 |
+| Return: resuming with a majority | 0.1 s | 1.1; 2.9; 7.7 | 0.70; 4.5 | | | | | | | |
+| Churn, 300 s: recovery | 0.1 s | 7.1; 17; 35 | 0.39; 3.4 | 32 | 25 | 6 | 1 | 29 | 12 | 34; 19; 25 |
+| Churn: flow after a return | 0.1 s | 7.1; 12; 19 | 0.36; 3.1 | | | | | | | |
+| Churn: resuming with a majority | 0.1 s | 5.7; 10; 31 | 1.2; 6.9 | | | | | | | |
+| Churn: replacing a member | Not counted | 38; 56; 75 | 2.5; 34 | | | | | | | |
+| Closing | | 10; 13; 27 | | | | | | | | |
+| *1,200 cores:* calm | 240 cores, and took 437 | | 0.09; refused | 18 | 18 | 4 | 1 | 47 | 15 | 39; 27; 16 |
+| Storm: recovery | 0.1 s | 1.2; 3.4; 9.3 | 0.16; 6.4 | 19 | 18 | 5 | 1 | 46 | 15 | 44; 23; 17 |
+| Return: flow | 0.1 s | 0.7; 1.9; 5.2 | 0.24; 2.4 | 19 | 18 | 5 | 1 | 47 | 15 | 35; 30; 16 |
+| Churn: recovery | 0.1 s | 3.5; 8.2; 12 | 0.24; 2.1 | 22 | 21 | 5 | 1 | 43 | 13 | 33; 27; 20 |
+| Churn: flow after a return | 0.1 s | 3.7; 6.5; 15 | 0.20; 2.1 | | | | | | | |
+| Churn: replacing a member | Not counted | 33; 48; 74 | 2.0; 33 | | | | | | | |
+
+A replacement's time includes waits in which the schedule leaves its Body no majority, which are no violation.
+
+**The last were the machines that other VMs starved.** The share of inputs not served follows what those took, with a correlation of 0.70 to 0.87 on 800 cores.
+
+| Quarter of the 100 machines | Taken in the calm, % | Not served in the calm, % | In the churn, by its own quarters: taken; not served |
+|---|---|---|---|
+| First | 2 | 1.7 | 5; 7.4 |
+| Second | 7 | 1.7 | 10; 8.2 |
+| Third | 14 | 2.2 | 14; 10 |
+| Fourth | 35 | 12 | 27; 17 |
+
+## The violations
+
+| Kind | 800 cores | 1,200 | What the logs show |
+|---|---|---|---|
+| A late recovery, return or resumption | 857 | 227 | Of the 811 that the digests list, 95% had a member on a machine that lost over 40% in those five seconds. On 1,200 cores, 88% had one that lost over 60%. |
+| A slow replacement, or a value with no outcome for 30 s | 322 | 107 | The first run's digests list 188 replacements, of which two new hosts had 83, on machines that lost 26 and 42% of the churn. They list 48 values, of eleven Bodies, each with a member on a machine that lost 71% for half a minute. The second run's were not read. |
+| Saving without a majority; a value missing, doubled or out of order | 0 | 0 | |
+
+We read a dozen timelines of the first run. In most, a starved member was needed for the majority or for a device, and the election, the first entry and the plan each took one to three seconds. In four, the new leader resigned within six seconds, which cost another election. Why it did was not traced.
+The lab does not keep statuses, so these are from the hosts' logs alone.
+
+## What stands in the way
+
+1. **A machine that loses half of its time cannot follow its share of the logs and have time left.** More cores help little, since the worst of 150 machines is worse than the worst of 100. A Body with three members that store has no way round such a holder once another is away.
+2. **A repair is still several writes and trips in a row,** each of which takes that machine up to a second.
+3. **A restarted host checks its whole shared log before any member starts.** On a starved machine its first turn came after 3 to 4 s; that this check is the cause is [inferred](return-order.md).
+4. **An input costs 5.6 µs against a floor of 4,** and 6.8 with the kernel's and the tunnels' own work. [Values](value-cost.md) had 3% to give, and [waves](wave-cost.md) about 15%.
 
 ## The runs that led there
 

@@ -127,5 +127,5 @@ The two new seeds have no run from before. The later rows also have the client's
 - A removal can wait up to 6 s for a returned holder that waits for a backlog.
 - The scheduler's classes and rests, and idle plans, were not measured again, and stay.
 
-**Tests.** `TestMembersStartInTheOrderInWhichTheirBodiesNeedThem` and `TestABacklogYieldsToAQueueButAlwaysShrinks` test the two new parts, and `TestOnlyALongBacklogOnASharedHostYieldsToSlowCommits` when the second applies.
+**Tests.** `TestMembersStartInTheOrderInWhichTheirBodiesNeedThem` tests the order of starts. The tests of yielding went with its code.
 These fail without their changes: `TestBodiesThatAreElectedTogetherOnASharedHostAuditApart`, `TestABacklogIsReadOutASliceOfTheLoopAtATime`, `TestACopyThatARemovalMayWaitForIsNotPutOff`, and the simulator's `TestASharedHostsCopiesThatNobodyNeedsLetOtherBodiesGoFirst`.

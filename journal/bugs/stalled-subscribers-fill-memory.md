@@ -13,6 +13,7 @@ The same run now leaves the host at 148 MiB.
 The peak while 50 such subscribers all read again grows with the cores: 171 to 206 MiB with four, 204 to 225 with eight, and 253 to 276 with 32, under a `GOMEMLIMIT` of 112 MiB. We did not trace why. The test's bound of 240 MiB was set on four cores and failed on 32, so the test now gives its host a board's four.
 
 **Tests.** `TestDeliveriesWaitForTheMemoryOfTheirListener` and `TestOnlyStalledSubscribersThatKeepOthersWaitingAreClosed` failed before, and so did `TestSubscribersThatStopReadingFitOnABoardAndLoseNothing` on a real host. `TestTheBrokerHearsThatASlowClientStillReads` covers slow readers.
+An independent tester (a model) judged that the test's four cores hide a growth that users would meet. With a `GOMAXPROCS` of 4 and of 32, 50 subscribers peaked at 175 and 244 MiB, and 150 at 209 and 318. That is open, and has no marked test.
 
 ## Large messages wait (open)
 
