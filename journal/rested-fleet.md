@@ -55,7 +55,7 @@ A replacement's time includes waits in which the schedule leaves its Body no maj
 | A slow replacement, or a value with no outcome for 30 s | 322 | 107 | The first run's digests list 188 replacements, of which two new hosts had 83, on machines that lost 26 and 42% of the churn. They list 48 values, of eleven Bodies, each with a member on a machine that lost 71% for half a minute. The second run's were not read. |
 | Saving without a majority; a value missing, doubled or out of order | 0 | 0 | |
 
-We read a dozen timelines of the first run. In most, a starved member was needed for the majority or for a device, and the election, the first entry and the plan each took one to three seconds. In four, the new leader resigned within six seconds, which cost another election. Why it did was not traced.
+We read a dozen timelines of the first run. In most, a starved member was needed for the majority or for a device, and the election, the first entry and the plan each took one to three seconds. In three, the new leader resigned within six seconds, which cost another election. Why it did was not traced.
 The lab does not keep statuses, so these are from the hosts' logs alone.
 
 ## What stands in the way
@@ -134,3 +134,31 @@ The builds took turns on a quiet VM of 32 cores, whose host disturbed the first 
 | `064b2b10` | 1.5; 2.2; 1.8 | 1.8; 2.1; 1.6 | 2.1; 2.0; 2.6 | 754; 753; 755 | 5.6; 5.8; 5.7 |
 
 The CPU is level because hosts spend what they save on shorter waves.
+
+## The reproducers
+
+`78350ae1` and `ba81867b` took three turns on a quiet VM, with five fleets at once on four cores each. Semicolons separate the seeds 8401 to 8403. The command and *served* are [as before](cadence.md#runs), and a replacement includes waits for a majority.
+
+| Bodies | Build | Violations | Served, thousands a second | Not served, % | Worst recovery, s | Worst replacement, s |
+|---|---|---|---|---|---|---|
+| 70 | Release | 1; 0; 0 | 323; 308; 296 | 5.2; 3.5; 0.47 | 1.6; 3.4; 1.2 | 20; 14; 33 |
+| | Today | 0; 0; 0 | 338; 308; 296 | 0.86; 3.1; 0.50 | 0.8; 2.0; 1.4 | 3.1; 14; 33 |
+| 100 | Release | 19; 15; 1 | 338; 374; 399 | 29; 18; 7.4 | 6.2; 7.3; 2.9 | 28; 19; 46 |
+| | Today | 0; 0; 0 | 467; 416; 425 | 3.8; 9.0; 1.6 | 1.1; 3.3; 1.5 | 4.5; 14; 33 |
+| 130 | Release | 78; 85; 40 | 108; 366; 356 | 82; 39; 37 | 12; 9.8; 5.8 | 45; 43; 47 |
+| | Today | **4**; 0; 0 | 533; 475; 539 | 15; 21; 4.8 | 4.1; 4.1; 2.0 | **20**; 15; 33 |
+| 200 | Release | 352; 347; 203 | 11; 30; 31 | 99; 97; 96 | 15; 22; 10 | 51; 47; 50 |
+| | Today | **13; 195; 6** | 447; **278**; 502 | 54; 70; 43 | **6.6; 13**; 3.1 | **25; 27; 45** |
+
+As a share of the release's best for that seed, 130 Bodies served 127 to 158%, and 200 served 74 to 132%. The release already missed with 100, so these loads may be somewhat over 1.3 and 2 times its capacity.
+
+The fifth fleet played [a sleep](return-order.md#a-sleep) of 40 s. **Healthy Bodies are served worse than under the release,** since inputs that used to be late are now refused, and probably more with them. That cause is inferred.
+
+| Sleep | Violations | Slowest new value, s | Until every output delivers, s | Healthy Bodies not served, %: asleep | In the return |
+|---|---|---|---|---|---|
+| 40 s, release | 0 | 3.0; 3.2; 2.6 | 2.4; 2.9; 2.2 | 3.3; 0; 0.1 | 2.1; 0.5; 2.4 |
+| 40 s, today | 0 | 2.4; 2.3; 2.2 | 2.0; 1.9; 2.0 | **3.0; 1.7; 1.7** | **6.4; 2.9; 2.6** |
+| 120 s, today, on another VM (seeds 8501, 8502) | 0 | 2.1; 1.6 | 1.1; 0.8 | 0; 0 | **3.8**; 0.8 |
+
+On that other VM, three fleets of 185 Bodies ran beside starved machines, as in `scripts/starved-machine`, while the two sleeps ran too. The seeds 8511 to 8513 had **42, 1 and 8** violations, and 26, 5.5 and 14% not served.
+`4e02b0f3` had 20 and 10 violations there with two other seeds, so **no gain is shown on that reproducer.**
