@@ -88,6 +88,26 @@ A leader raises an older Body to 5 at once, as it always has for formats 1 to 3.
 
 A review of the new code (by a model) found three fields that were sent before the version had risen. Older hosts would have passed over them, but they now wait too. Nothing checks messages for this, as the judge does records.
 
+## The end of version 5
+
+With version 7, a Body runs only at 6 or 7, by the same rules. About sixty tests of the Body's version went, with the writer of the ages that came before births, and the trace that `upgrade` left in a binary's length for hosts of `3b4e5495`. Three kinds of branch stay.
+
+| What stays | Why |
+|---|---|
+| Tests of a program's language | A stored program is not rebuilt unasked, so one of language 5 still runs as it did. |
+| The judge's rules, and the readers of old ages and tables | Stored logs and checkpoints need them. |
+| The store's test before it empties a table | It runs before a host on trial can refuse a Body that is too old, and the older binary would take such a table for damage. |
+
+One thing could no longer be set up: a remote holder that joined readable, which only version 5 admitted. Such holders still exist, until their homes have a backup key, and two stories of the simulator cover them.
+
+| Option | Why it stands or lost |
+|---|---|
+| Drop those stories | It lost, since the code that turns such a holder blind would go untested. |
+| Have the inviter's host mark the join as blind, and let the simulator omit that | It lost. A host of `78350ae1` leaves that to the leader, so its invites would admit a readable holder. |
+| A field of `Tuning`, beside the one with which the simulator mixes releases | It stands. |
+
+Five tests went with the behaviour that they showed: that no member is starved before version 6, two of repeats at version 5, and two of a Body that is half upgraded from `3b4e5495`. The tests of the trace now run against hosts that take word.
+
 ## What version 6 has cost so far
 
 Three alternating runs of `bodylab bench --cores 2 --duration 8s --losses 0 --seed 70110` on a quiet machine, of `3b4e5495` and `8f95c263`:

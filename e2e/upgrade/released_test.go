@@ -54,16 +54,15 @@ func TestAReleasedBodyGoesForwardBackAndForwardAmidAnUpgrade(t *testing.T) {
 	Values(t, c.Dir, "out", strings.Fields(Numbers(1, sent))...)
 }
 
-// Hosts of that release take no word of a trial, so the majority that must know of one has only traces.
 func TestReleasedHoldersKnowOfATrialAmidAnUpgrade(t *testing.T) {
-	if *oldest == "" {
-		t.Skip("only with -oldest")
+	if *released == "" {
+		t.Skip("only with -released")
 	}
 	t.Parallel()
 	a, b, c, maker := NewDevice(t, "a"), NewDevice(t, "b"), NewDevice(t, "c"), NewSigner(t)
 	present, _ := Launchers.Load(a.Dir)
 	for _, d := range []*Device{a, b, c} {
-		if Launchers.Store(d.Dir, []string{*oldest}); d == a {
+		if Launchers.Store(d.Dir, []string{*released}); d == a {
 			d.Found("storage")
 		} else {
 			d.Join(a, "storage")

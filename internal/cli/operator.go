@@ -15,7 +15,6 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
@@ -78,12 +77,8 @@ func (k *cluster) showLink(ctx context.Context, p *page, status *api.Status) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	var offers []string
-	if status.Version >= record.ScreensVersion {
-		offers = []string{shape.Display}
-	}
 	err := server.with(k.Body, func(c *client.Client) error {
-		link, err := c.PageLink(ctx, api.LinkRequest{Offers: offers})
+		link, err := c.PageLink(ctx, api.LinkRequest{Offers: []string{shape.Display}})
 		if err == nil {
 			p.line("\nWatch it at %s\n%s\n", strings.Replace(link.URLs[0], "/?", "/hosts?", 1), linkAdvice)
 		}

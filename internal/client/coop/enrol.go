@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 )
@@ -81,8 +81,8 @@ func (e Enrolling) Run(ctx context.Context) (*Enrolled, error) {
 
 // seat reports whether the co-op is a member already, and then takes up its name. It refuses a Body that cannot have it.
 func (e *Enrolling) seat(status *api.Status) (seated bool, _ error) {
-	if status.Version < view.BlindVersion {
-		return false, fmt.Errorf("the co-op could read a Body before version %d; upgrade every member first", view.BlindVersion)
+	if status.Version < version.Oldest { // The co-op could read such a Body.
+		return false, version.TooOld{Has: status.Version}
 	}
 	for _, m := range status.Members {
 		switch same := m.Key == e.Code.Holder.String(); {

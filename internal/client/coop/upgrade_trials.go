@@ -44,7 +44,7 @@ func (r *upgrading) resume(ctx context.Context) (err error) {
 	answers := func(i int) bool { return r.news[i] != nil || r.plan.Has(i) }
 	r.plan.Doubt = r.lacksMajority(answers, "have answered")
 	r.informed = r.plan.Doubt == ""
-	elsewhere := r.informed && r.findsTrace(ctx)
+	elsewhere := false
 	for i, news := range r.news {
 		onTrial := r.plan.Trying(i) || news != nil && news.Stage == api.OnTrial && news.Release == r.Release
 		elsewhere = elsewhere || onTrial && r.listed[r.targets[i].Key].Release != r.Release

@@ -24,8 +24,6 @@ type hearsay struct {
 	unsure bool
 	// deaf is set once the host's release has refused one.
 	deaf bool
-	// traced is set while this run has offered it a trace instead, and showsTrace if it took that.
-	traced, showsTrace bool
 	// last is what it last said.
 	last *api.Installation
 	// tried is the release that the host itself was last seen to try, which a run with --back has no other way to know.
@@ -34,7 +32,7 @@ type hearsay struct {
 
 func (h *hearsay) hear(news *api.Installation) {
 	if h.last != nil && h.last.Release != news.Release {
-		h.deaf, h.traced = false, false
+		h.deaf = false
 	}
 	h.word, h.unsure, h.last = news.Word, false, news
 	if news.Stage == api.OnTrial {
@@ -42,7 +40,7 @@ func (h *hearsay) hear(news *api.Installation) {
 	}
 }
 
-// leaveWord brings the word of each host up to date. One that is silent goes without, and one of a release that takes none gets a trace.
+// leaveWord brings the word of each host up to date. One that is silent goes without.
 func (r *upgrading) leaveWord(ctx context.Context) {
 	trials, over := r.tags()
 	word := r.chooseWord(trials)
@@ -61,13 +59,12 @@ func (r *upgrading) leaveWord(ctx context.Context) {
 		})
 	}
 	_ = telling.Wait()
-	r.leaveTraces(ctx, word != "")
 }
 
 // knowsOfTrial reports whether a host would show a later run that a trial is under way.
 func (r *upgrading) knowsOfTrial(i int) bool {
 	h := &r.targets[i].hearsay
-	return r.plan.Trying(i) || !h.unsure && h.word == r.word || h.traced && h.showsTrace
+	return r.plan.Trying(i) || !h.unsure && h.word == r.word
 }
 
 // lacksMajority says so unless a majority of the holders pass a test.

@@ -37,9 +37,6 @@ const (
 	CutOff
 )
 
-// IsolationSince is the first version in which a Fitness has an Isolation.
-const IsolationSince = 6
-
 // Ports lists, as text, those that a host would serve at the address.
 type Ports struct {
 	MQTT     string `json:"mqtt,omitempty"`

@@ -21,12 +21,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-const (
-	// pageLinks, which take about 11 KiB, are sent at a time.
-	pageLinks = 64
-	// pagesVersion is the first at which a Chain may be longer than a page.
-	pagesVersion = 6
-)
+// pageLinks, which take about 11 KiB, are sent at a time.
+const pageLinks = 64
 
 // Chain is a host's admission, then its inviter's, and so on. A founder's is empty.
 // It is no secret: it proves nothing without the host's private key.
@@ -64,7 +60,7 @@ func (c Chain) Extend(inviter crypto.Signer, body ident.Body, member *view.Membe
 // Trimmed drops the links past the first page that are news to none of a View's members, since each knows of its own join.
 func (c Chain) Trimmed(v *view.View) Chain {
 	links, needed := c.links(), pageLinks
-	if v.Version >= pagesVersion && len(v.Members) > 0 {
+	if len(v.Members) > 0 {
 		eldest := slices.MinFunc(v.Members, func(a, b view.Member) int { return cmp.Compare(a.ID, b.ID) })
 		needed = max(needed, len(since(links, uint64(eldest.ID))))
 	}

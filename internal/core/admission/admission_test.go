@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -99,12 +98,8 @@ func TestVerify(t *testing.T) {
 func TestAChainKeepsAPageAndWhateverItsEldestMemberMayLack(t *testing.T) {
 	hosts := lineage(t, 2*pageLinks)
 	last := hosts[2*pageLinks]
-	for _, c := range []struct {
-		at           version.Number
-		eldest, want int
-	}{{5, 0, pageLinks}, {6, 0, 2 * pageLinks}, {6, 10, 2*pageLinks - 10}, {6, 100, pageLinks}} {
+	for _, c := range []struct{ eldest, want int }{{0, 2 * pageLinks}, {10, 2*pageLinks - 10}, {100, pageLinks}} {
 		v := viewAt(1000, hosts[c.eldest], last)
-		v.Version = c.at
 		if got := last.chain.Trimmed(v); len(got.links()) != c.want || !bytes.HasPrefix(last.chain, got) {
 			t.Errorf("%+v: %d links are kept", c, len(got.links()))
 		}

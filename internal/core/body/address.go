@@ -51,7 +51,7 @@ func (m *Member) pollAddress() {
 			m.local.WakeAt(m.local.Now)
 		})
 	}
-	if a := &m.address; wants.Router != "" && self != nil && f.Led != 0 && v.Version >= view.RouterSince && (a.router != wants.Router || a.routerTerm != f.Led) {
+	if a := &m.address; wants.Router != "" && self != nil && f.Led != 0 && (a.router != wants.Router || a.routerTerm != f.Led) {
 		a.router, a.routerTerm = wants.Router, f.Led
 		m.Submit(record.Command{Update: &record.Update{Name: self.Name, Router: wants.Router}}, func(record.Result, *Error) {})
 	}

@@ -35,11 +35,7 @@ func (m *Member) pollBrokerLink() {
 		m.local.WakeAt(m.brokerLink.Poll(m.local.Now))
 	}
 	if m.hasBrokerWave() {
-		var sent brokerlink.Moment
-		if m.View().Version >= 6 {
-			sent = m.moment(m.local.Now)
-		}
-		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now, sent)
+		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now, m.moment(m.local.Now))
 		m.streamClient.leaderStream.PutBroker(m.brokerLink.ID(), wave)
 		wire.GiveBack(wave)
 	}

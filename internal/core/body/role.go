@@ -17,7 +17,7 @@ func (m *Member) pollElection() {
 		m.local.Lag.Compare(m.local.Now)
 	}
 	hunger := m.local.Condition.Hunger
-	if m.View().Version < lag.HungerVersion || !m.local.Condition.Shared { // A lone Body is only late, and loses no inputs.
+	if !m.local.Condition.Shared { // A lone Body is only late, and loses no inputs.
 		hunger = min(hunger, lag.HeldUp)
 	}
 	m.local.Lag.Poll(&m.local.Round, hunger, m.local.Condition.Shared)

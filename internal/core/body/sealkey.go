@@ -4,14 +4,13 @@ import (
 	"bytes"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // offerSealKey has this member's SealKey recorded, with one try on each leader stream. It does so whether or not
 // the Body has a blind holder, since a member may be asleep when one comes, and needs its log on waking.
 func (m *Member) offerSealKey() {
 	u, v := &m.streamClient, m.View()
-	if u.offeredKey || !u.welcomed || v.Version < view.SealVersion {
+	if u.offeredKey || !u.welcomed {
 		return
 	}
 	u.offeredKey = true

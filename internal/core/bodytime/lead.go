@@ -16,9 +16,6 @@ import (
 // earliestWall is before any Body. A clock that reads less has not been set.
 var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
-// These are the first versions with view.Retiming.Trusted and Last.
-const trustedSince, lastSince, keepsSince = 5, 6, 6
-
 // Lead carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
 func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
@@ -164,9 +161,7 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	}
 	if r.Fresh && speculative.View.Plan.Epoch > 0 {
 		r.Began, r.Margin = c.began, int64(timing.OutageMargin)
-		if speculative.View.Version >= lastSince {
-			r.Last = speculative.LastTurn.Through(c.began - c.gap)
-		}
+		r.Last = speculative.LastTurn.Through(c.began - c.gap)
 	}
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := c.calendar(speculative, unset)
@@ -174,8 +169,7 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	case !found:
 		r.Unset = unset
 	case off > timing.ClockTolerance || off < -timing.MaxEase || unset && off > 0:
-		r.By, r.Keeps = int64(off), speculative.View.Version >= keepsSince
-		r.Joins = !r.Keeps
+		r.By, r.Keeps = int64(off), true
 	case off < -timing.ClockTolerance:
 		r.Ease, r.From = int64(-off), steady
 	}
@@ -187,7 +181,7 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 		}
 	} else {
 		r.Synced = confirmed && kept.Unsynced
-		r.Trusted = r.Synced && speculative.View.Version >= trustedSince
+		r.Trusted = r.Synced
 	}
 	return r
 }

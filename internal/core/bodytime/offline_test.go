@@ -87,7 +87,7 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		stamp := func() func() time.Duration {
 			at, epoch := b.log.Time, b.log.View.Plan.Epoch
 			return func() time.Duration {
-				return time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond)
+				return time.Duration(b.log.Time - b.log.View.Clock.Likeliest(view.Noted{At: at, Epoch: epoch})).Round(time.Millisecond)
 			}
 		}
 		older := stamp()

@@ -2,12 +2,8 @@ package briefing
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
-
-// ReturnsSince is the first version in which a leader tells runners of a Return.
-const ReturnsSince version.Number = 6
 
 // Return is a moment from which components that stood still may run again: a plan, or the end of a pause.
 // Every host gets the same one, so a timer that is late by then sees the same time on any. See journal/late-timers.md.

@@ -38,10 +38,7 @@ type arrival struct {
 
 // arrivalOf also puts a Hello's bounds into its Age, since they mean nothing to another leader.
 func (b *Broker) arrivalOf(member view.MemberID, hello *brokerlink.Hello) arrival {
-	came := arrival{Member: member, At: b.now()}
-	if b.datesRepeats() {
-		came.Before = b.facts.Proposed
-	}
+	came := arrival{Member: member, At: b.now(), Before: b.facts.Proposed}
 	if hello.Latest != 0 {
 		hello.Age = max(hello.Age, b.facts.Now-hello.Latest)
 		came.Doubt = max(b.facts.Now-hello.Earliest-hello.Age, 0)

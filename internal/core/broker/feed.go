@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/judge"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -64,13 +63,10 @@ func (b *Broker) feedInOrder(l *lineup) {
 	l.waits = slices.ContainsFunc(l.inputs, func(s *session) bool { return s.waiting.count > 0 })
 }
 
-// copiesSince is the first version in which a message enters its inputs in the program's order, whether or not it has waited.
+// copyRank orders the receivers of one message: its inputs take it in the program's order, whether or not it has waited.
 // See journal/bugs/copies-change-places.md.
-const copiesSince = 6
-
-// copyRank orders the receivers of one message.
 func (b *Broker) copyRank(s *session) int {
-	if s.Port == nil || b.facts.View.Version < copiesSince {
+	if s.Port == nil {
 		return -1
 	}
 	return s.Port.component
@@ -99,7 +95,7 @@ func (b *Broker) nextTurn(p *port, it *item) int64 {
 	}
 	least := meta.Corrected(p.lineup.fedAt())
 	if l := p.lineup; l.unnoted > 0 { // Each of those has taken at most one turn.
-		least, l.unnoted = min(max(least, at)+judge.TurnStep*int64(l.unnoted), b.facts.Stamp), 0
+		least, l.unnoted, l.last = min(max(least, at)+judge.TurnStep*int64(l.unnoted), b.facts.Stamp), 0, nil
 	}
 	if p != p.lineup.last || p.forks && b.intake.turns < mostForkedTurns {
 		least += judge.TurnStep
@@ -116,7 +112,7 @@ func (b *Broker) feed(p *port, it *item) {
 		in.encode(it.id, b.messageIn(it))
 	}
 	size, turns := len(in.last), in.turns
-	if in.add(p, b.nextTurn(p, it), int64(it.waited), b.facts.View.Version >= record.GapsSince) {
+	if in.add(p, b.nextTurn(p, it), int64(it.waited)) {
 		b.store.effort += b.mostEffort() / stepFeeds
 	} else if in.turns > turns {
 		b.store.effort += b.mostEffort() / stepTurns

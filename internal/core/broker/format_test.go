@@ -43,10 +43,8 @@ func fillEveryTable(r *rig) {
 	}
 	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
 	m := r.client(meter)
-	if r.facts.View.Version >= brokerlink.RepeatsSince {
-		for range trailPage {
-			m.publish(message{Topic: "unheard", QoS: 1}, "fills a page")
-		}
+	for range trailPage {
+		m.publish(message{Topic: "unheard", QoS: 1}, "fills a page")
 	}
 	r.hosts[1].client(hello{Client: "lamp", Clean: true}, filter{Text: "command"})
 	m.publish(message{Topic: "news/a", QoS: 2}, "received")
@@ -96,7 +94,7 @@ func checkFormat(t *testing.T, at version.Number) {
 	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
-		if len(r.saved[table]) == 0 && (table != trailTable || at == brokerlink.RepeatsSince) {
+		if len(r.saved[table]) == 0 && (table != trailTable || at == 6) {
 			t.Errorf("table %d has %d keys", table, len(r.saved[table]))
 		}
 	}
@@ -106,7 +104,7 @@ func checkFormat(t *testing.T, at version.Number) {
 		}
 	}
 	file := tablesFiles[at]
-	if at == brokerlink.RepeatsSince {
+	if at == 6 {
 		file = tablesForGoingBack
 	}
 	if got := r.saved.String(); got != readTables(t, file) {
@@ -116,6 +114,7 @@ func checkFormat(t *testing.T, at version.Number) {
 
 func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) {
 	t.Run("version 4", func(t *testing.T) { checkMeaning(t, 4) })
+	t.Run("version 5", func(t *testing.T) { checkMeaning(t, 5) })
 	atEachVersion(t, checkMeaning)
 }
 

@@ -40,7 +40,7 @@ type formerDoubts struct {
 	Repeated    bool       `json:"repeated,omitempty" since:"6"`
 }
 
-func (b *Broker) writesTrails() bool { return b.facts.View.Version == brokerlink.RepeatsSince }
+func (b *Broker) writesTrails() bool { return b.facts.View.Version < backstopSince }
 
 func (b *Broker) doubtsOf(s *session) formerDoubts {
 	if !b.writesTrails() || s.Port != nil {

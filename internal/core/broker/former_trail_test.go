@@ -31,7 +31,7 @@ func (r *rig) savedTrail() (all []carried) {
 
 func TestAtVersion6TheTrailHasAllThatAClientMayRepeat(t *testing.T) {
 	r := newRig(t)
-	r.facts.View.Version = brokerlink.RepeatsSince
+	r.facts.View.Version = 6
 	phone := r.client(lasting("phone"))
 	var want []carried
 	for packet := uint16(1); packet <= brokerlink.MaxUnreleased+trailPage+3; packet++ {
@@ -58,7 +58,7 @@ func TestAtVersion6TheTrailHasAllThatAClientMayRepeat(t *testing.T) {
 // Without the mark, the release drops the trail at the end of a connection on which it has seen no message.
 func TestAtVersion6ASessionWithATrailIsMarkedAsRepeating(t *testing.T) {
 	r := newRig(t)
-	r.facts.View.Version = brokerlink.RepeatsSince
+	r.facts.View.Version = 6
 	phone := r.client(lasting("phone"))
 	mark := []byte(`,"repeated":true`)
 	for key, terms := range r.saved[sessionTable] { // as if the release had stored them
@@ -78,7 +78,7 @@ func TestATrailGoesWithItsSessionOrWithVersion6(t *testing.T) {
 		"version": func(r *rig, phone *conn) { r.facts.View.Version = backstopSince; phone.close() },
 	} {
 		r := newRig(t)
-		r.facts.View.Version = brokerlink.RepeatsSince
+		r.facts.View.Version = 6
 		phone := r.client(lasting("phone"))
 		for range trailPage + 1 {
 			phone.command(1, "ring")

@@ -63,13 +63,13 @@ func (in *intake) encode(id uint64, message brokerlink.Message) {
 	wire.GiveBack(value)
 }
 
-// add gives an input the last message, and reports whether that takes a new feed. Without gaps, a feed has only one time.
-func (in *intake) add(p *port, at, age int64, gaps bool) (opens bool) {
+// add gives an input the last message, and reports whether that takes a new feed.
+func (in *intake) add(p *port, at, age int64) (opens bool) {
 	short := len(in.last) < wire.ShortBytes
 	if opens = p.fed == 0; !opens {
 		f := &in.feeds[p.feed]
 		even := at == f.Time && at == f.through
-		follows := gaps && short && f.short && f.Time != 0 && at >= f.through && at-f.Time < longestFeed
+		follows := short && f.short && f.Time != 0 && at >= f.through && at-f.Time < longestFeed
 		opens = max(age, f.Age)-min(age, f.youngest) > sharedAge || !even && !follows
 	}
 	if opens {

@@ -42,9 +42,8 @@ const (
 	noticeTime = 2 * time.Second
 	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.
 	ListenerGrace = 5 * time.Second
-	// From absenceVersion on, that time is stored each absenceGap, so an election loses no more of it.
-	absenceVersion = 6
-	absenceGap     = ListenerGrace / 10
+	// That time is stored each absenceGap, so an election loses no more of it.
+	absenceGap = ListenerGrace / 10
 	// reportGap is the least time between two reports about one session.
 	reportGap = 5 * time.Second
 	// Aftermath is how long after the loss of a host the broker goes on reporting what its clients may have missed.

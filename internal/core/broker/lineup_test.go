@@ -102,7 +102,7 @@ func TestANewLeaderDatesTheRestOfAReplayAfterWhatHasEntered(t *testing.T) {
 
 // A leader of 3b4e5495 stores neither a time nor a count.
 func TestALeaderAfterOneOfTheEarlierReleaseDoesSoToo(t *testing.T) {
-	checkReplayTimes(t, 5, 2*formerMessages+replayed, func(s *session) { s.HeardAt, s.landed = view.Noted{}, 0 })
+	checkReplayTimes(t, version.Oldest, 2*formerMessages+replayed, func(s *session) { s.HeardAt, s.landed = view.Noted{}, 0 })
 }
 
 func TestAnInputsMessagesShareAFeedThoughOthersComeBetween(t *testing.T) {
@@ -111,7 +111,7 @@ func TestAnInputsMessagesShareAFeedThoughOthersComeBetween(t *testing.T) {
 	for n := range 100 {
 		in.encode(uint64(n+1), message{Topic: "t", Payload: []byte{byte(n)}})
 		for i := range ports {
-			in.add(&ports[i], int64(1+2*n+i), 0, true)
+			in.add(&ports[i], int64(1+2*n+i), 0)
 			ports[i].fed++
 		}
 	}

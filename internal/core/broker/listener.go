@@ -89,7 +89,7 @@ func (b *Broker) loadListeners() {
 			l.waited, l.goneAt = time.Duration(r.Int()), view.Noted{Epoch: r.Uint(), At: r.Int()}
 			l.lostAt -= l.waited
 		} else {
-			l.goneAt, l.changed = b.facts.DownFrom, b.datesRepeats()
+			l.goneAt, l.changed = b.facts.DownFrom, true
 		}
 		b.store.check(r.Err())
 	}
@@ -216,7 +216,7 @@ func (b *Broker) takeEvent(l *listener) {
 
 // absenceDue is when a step should next store how long a listener has been out of reach, for the next leader to count on from.
 func (b *Broker) absenceDue(l *listener) time.Duration {
-	if l.stream != nil || b.facts.View.Version < absenceVersion {
+	if l.stream != nil {
 		return timing.Never
 	}
 	return l.lostAt + l.waited + absenceGap
@@ -309,7 +309,7 @@ func (b *Broker) storeListener(l *listener) news {
 		for _, it := range l.large {
 			batch = wire.AppendUints(batch, it.id, uint64(it.size))
 		}
-		if len(l.expiring) > 0 && b.facts.View.Version >= brokerlink.DeadlinesSince {
+		if len(l.expiring) > 0 {
 			batch = appendExpiries(batch, l.expiring)
 		}
 		wire.GiveBack(l.orders)
@@ -319,7 +319,7 @@ func (b *Broker) storeListener(l *listener) news {
 	heard := b.lastHeard(l)
 	place := wire.AppendBool(wire.AppendUints(make([]byte, 0, 48), l.taken, l.confirmed, l.batches), l.left)
 	place = wire.AppendInt(wire.AppendUints(place, heard.Epoch), heard.At)
-	if l.stream == nil && b.datesRepeats() {
+	if l.stream == nil {
 		place = wire.AppendInt(wire.AppendUints(wire.AppendInt(place, int64(l.waited)), l.goneAt.Epoch), l.goneAt.At)
 	}
 	b.store.note(listenerTable, numberKey(l.id), place)

@@ -96,9 +96,6 @@ func (b *Broker) ageOnEntry(s *session, packet uint16) time.Duration {
 	return max(time.Duration(b.facts.Time-earliest), b.heardAfter)
 }
 
-// datesRepeats reports whether the moments at which listeners were lost may be stored.
-func (b *Broker) datesRepeats() bool { return b.facts.View.Version >= brokerlink.RepeatsSince }
-
 // at is the Body's time at a reading of the host's steady clock.
 func (b *Broker) at(steady time.Duration) view.Noted {
 	moment := b.now()

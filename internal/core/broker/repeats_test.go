@@ -140,10 +140,6 @@ func closeBeforeVersion7(t *testing.T, at version.Number) *rig {
 	return r
 }
 
-func TestARepeatAtVersion5CountsFromItsClientsLastMessage(t *testing.T) {
-	closeBeforeVersion7(t, 5).expectRepeat("door=unlock q0 for 70s")
-}
-
 func TestARepeatThatOnlyAnEarlierLeaderCouldDateCountsAsOld(t *testing.T) {
 	for from := version.Oldest; from < backstopSince; from++ {
 		for at := from; at <= version.Newest; at++ {
@@ -356,17 +352,6 @@ func TestACommandIsNotTakenForAnEqualOneThatWasAnswered(t *testing.T) {
 	r.wait(time.Hour)
 	phone.quit(0)
 	r.expectRepeat("door=unlock q0 for 100s")
-}
-
-func TestARepeatAtVersion5MayBeFromBeforeItsLastConnection(t *testing.T) {
-	r := newRig(t)
-	r.facts.View.Version = 5
-	r.client(lasting("phone"))
-	r.wait(time.Hour)
-	r.client(lasting("phone"))
-	r.elect()
-	r.expectRepeat()
-	r.expectReports(expiredRepeat)
 }
 
 // publishBeforeRepeats has the phone send something new while it waits for its CONNACK, 30 s after a command.

@@ -65,11 +65,7 @@ func (b *Broker) queueReplay(sub *subscription, bound []byte) {
 }
 
 func (b *Broker) storeSubscription(sub *subscription) {
-	stored := *sub
-	if b.facts.View.Version < 6 {
-		stored.Replay = 0
-	}
-	b.store.replace(subscriptionTable, numberKey(sub.session.id)+sub.Text, wire.MustJSON(stored))
+	b.store.replace(subscriptionTable, numberKey(sub.session.id)+sub.Text, wire.MustJSON(sub))
 }
 
 func (b *Broker) addRoute(sub *subscription) {

@@ -24,14 +24,9 @@ func (b *Broker) mayHaveMissed(cause string) {
 	}
 }
 
-// unsureVersion is the first in which a report can raise no trouble.
-const unsureVersion = 6
-
 // reportPossible tells the owner of a loss that nobody can show, or rule out.
 func (b *Broker) reportPossible(report string) {
-	if b.facts.View.Version >= unsureVersion {
-		b.unsure = append(b.unsure, len(b.reports))
-	}
+	b.unsure = append(b.unsure, len(b.reports))
 	b.reports = append(b.reports, report)
 }
 

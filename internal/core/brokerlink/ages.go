@@ -14,9 +14,6 @@ const (
 	StaleAge = 65 * time.Second
 )
 
-// RepeatsSince is the first version that stores and sends what dates a message which is sent again.
-const RepeatsSince = 6
-
 // Older returns what an event becomes after a further wait, which changes only a message or a Quit. gone is asked whether its client has.
 func (e Event) Older(wait time.Duration, gone func(conn uint64) bool) Event {
 	if wait < time.Millisecond || !e.IsMessage() && e.Kind != Quit {

@@ -9,9 +9,6 @@ import (
 // An order can wait for its commit and for its host, so the Link judges a delivery's expiry last.
 // See journal/bugs/decided-delivery-outlives-expiry.md.
 
-// DeadlinesSince is the first version that stores and sends what it needs for that.
-const DeadlinesSince = 6
-
 // Deadline is when a delivery that has a Lifetime expires.
 type Deadline struct {
 	// Left counts from its Batch's Dated.

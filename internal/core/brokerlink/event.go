@@ -27,8 +27,8 @@ const (
 	Duplicate                        // the next Publish has the DUP flag; since version 5
 	Belated                          // a Late that has waited for over StaleAge, and whose client has gone; since version 5
 	Late                             // a varint and a Message, which has waited so many milliseconds at its host; since version 5
-	Quit                             // a varint and a Farewell: a Close whose client had nothing unanswered so many milliseconds ago; since RepeatsSince
-	Lapsed                           // a Lapse: the host has held back a delivery that had expired; since DeadlinesSince
+	Quit                             // a varint and a Farewell: a Close whose client had nothing unanswered so many milliseconds ago; since version 6
+	Lapsed                           // a Lapse: the host has held back a delivery that had expired; since version 6
 )
 
 // Event is one thing that a listener tells the broker.

@@ -119,9 +119,7 @@ func (a *Arbiter) Announce(now *msg.Presence) {
 	}
 	dissent := r.Dissent()
 	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill, Finding: r.Inspected().Finding, Sources: r.Sources()}
-	if a.member.View().Version >= unreadableSince {
-		now.Unreadable, now.Withholds = a.cannotRead(), a.withholding()
-	}
+	now.Unreadable, now.Withholds = a.cannotRead(), a.withholding()
 	now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	if !a.member.View().HasFormat3Rules() {
 		// A copy may yet be vouched for, or give way to its original.

@@ -8,9 +8,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 )
 
-// unreadableSince is the first version in which a holder can tell the others. Before that, none withholds a copy.
-const unreadableSince = 6
-
 // readability is what a holder found when it last tried to read the broker's state. It does so at the first
 // request for a copy in each term that it leads, and at each finding that differs from another holder's.
 type readability struct {
@@ -30,7 +27,7 @@ func (a *Arbiter) WithholdsCopy() bool {
 		a.checkReadable()
 	}
 	shares := func(p *peers.Peer) bool { return p.Greeting.Unreadable && m.View().Holders.Votes(p.ReplicaID) }
-	if !a.cannotRead() || len(a.voters()) == 1 || m.View().Version < unreadableSince || slices.ContainsFunc(a.peers.All, shares) {
+	if !a.cannotRead() || len(a.voters()) == 1 || slices.ContainsFunc(a.peers.All, shares) {
 		a.withheldTerm = 0
 		return false
 	}

@@ -60,10 +60,7 @@ func (g *Gateway) OpenScreen(by *service.Caller, show func(Scene)) (*Screen, *se
 			tabs++
 		}
 	}
-	switch {
-	case g.member.View().Version < record.ScreensVersion:
-		return nil, &service.Error{Code: service.Rejected, Reason: fmt.Sprintf("screens need a Body of version %d", record.ScreensVersion)}
-	case len(g.screens) == mostScreens || tabs == mostTabs:
+	if len(g.screens) == mostScreens || tabs == mostTabs {
 		return nil, &service.Error{Code: service.Busy, Reason: fmt.Sprintf("a host serves %d screens at most, and %d tabs of each", mostScreens, mostTabs)}
 	}
 	s := &Screen{gateway: g, id: g.member.Draw() | 1, by: by, show: show}

@@ -41,7 +41,7 @@ func (s *Steward) Sleepers(f *Facts) (updates []record.Update) {
 		if sleeps != member.Sleeper {
 			update.Sleeper = &sleeps
 		}
-		if host != nil && !member.Remote && f.View.Version >= view.DozesVersion {
+		if host != nil && !member.Remote {
 			said := &host.Hello.Condition
 			if dozes := said.Sleeping || said.Battery && !member.Wakeful; dozes != member.Dozes {
 				update.Dozes = &dozes

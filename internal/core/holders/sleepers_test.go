@@ -14,7 +14,12 @@ func (s *Steward) flags(f *Facts) bool {
 	s.Review(f)
 	third := &f.View.Members[2]
 	for _, update := range s.Sleepers(f) {
-		third.Sleeper, third.Wakeful = *update.Sleeper, third.Wakeful || !*update.Sleeper
+		if update.Sleeper != nil {
+			third.Sleeper, third.Wakeful = *update.Sleeper, third.Wakeful || !*update.Sleeper
+		}
+		if update.Dozes != nil {
+			third.Dozes = *update.Dozes
+		}
 	}
 	return third.Sleeper
 }

@@ -90,7 +90,7 @@ func TestTheValuesOfAFeedKeepTheirOwnTimes(t *testing.T) {
 	if want := [][3]int64{{1, 100, 97}, {2, 108, 105}, {3, 108, 105}, {4, 124, 121}}; !slices.Equal(got, want) {
 		t.Errorf("the numbers, times and births are %v, want %v", got, want)
 	}
-	if b.View.Version = record.GapsSince - 1; judge(8, 0, 16) == nil {
+	if b.View.Version = 5; judge(8, 0, 16) == nil {
 		t.Error("an earlier version took gaps")
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Level is how a member's host keeps up. It is coarse and sticky, since each change is announced.
@@ -24,9 +23,6 @@ const (
 	// Starved is beyond what hosts do to each other when they overload one machine, which moving their work does not mend.
 	Starved = Slow + 3
 )
-
-// HungerVersion is the first in which Hunger adds to a Level.
-const HungerVersion version.Number = 6
 
 // Pull is how strongly work is drawn to this level from another. A single step draws nothing, so that work does not go to and fro.
 func (l Level) Pull(from Level) int {

@@ -3,7 +3,6 @@ package leader
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -40,7 +39,7 @@ func (l *Leader) readsForwarded() bool {
 // What is few enough to be traced goes through the runner, which notes it. So does what would take the Body past its
 // limit, since a runner can be paused: each outbox lists the large values that it has.
 func (l *Leader) toForward(plan *view.Plan) []int {
-	if v := l.speculative.View; v.Version < record.ForwardVersion || v.Held {
+	if l.speculative.View.Held {
 		return nil
 	}
 	room := l.storage.Room()

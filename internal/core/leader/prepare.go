@@ -66,7 +66,7 @@ func (p *preparation) tell() {
 	l := p.leader
 	l.preparations++
 	p.number, p.until = l.preparations, l.member.Now+preparePatience
-	if v := l.speculative.View; p.graph == nil || p.graph.Hash == v.Program || v.Program.IsZero() || v.Version < msg.PrepareSince {
+	if v := l.speculative.View; p.graph == nil || p.graph.Hash == v.Program || v.Program.IsZero() {
 		return
 	}
 	for _, link := range l.servers {

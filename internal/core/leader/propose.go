@@ -108,17 +108,17 @@ func (l *Leader) present() *ledger.Speculative {
 	return l.speculative
 }
 
-// keepStampFresh sees that the next record's time is no older than record.StampAge, which is all that runners allow for.
+// keepStampFresh sees that the next record's time is no older than timing.StampTime, which is all that runners allow for.
 // Both the open entry and the round itself may be older than what has arrived since.
 // Steps and acknowledgements may have an older time, since no component sees it.
 func (l *Leader) keepStampFresh(rec []byte) {
-	m, version := l.member, l.speculative.View.Version
+	m := l.member
 	began, stamped := m.Now, m.Now
 	if l.entry.size > 0 {
 		began, stamped = l.entryBegan, l.stampedAt
 	}
 	now, seen := m.Env.Now(), len(rec) == 0 || rec[0] != record.KindStep && rec[0] != record.KindAcks
-	overdue, stale := now-began > timing.HoldTime, seen && (l.stampSpent || now-stamped > record.StampAge(version))
+	overdue, stale := now-began > timing.HoldTime, seen && (l.stampSpent || now-stamped > timing.StampTime)
 	if !overdue && !stale {
 		return
 	}
@@ -128,7 +128,7 @@ func (l *Leader) keepStampFresh(rec []byte) {
 	if !seen {
 		return
 	}
-	if l.stampSpent = false; overdue || version < record.StampsSince {
+	if l.stampSpent = false; overdue || l.speculative.View.Version < record.StampsSince {
 		l.close()
 	} else if l.entry.size > 0 {
 		if _, rejection := l.addRecord(record.Stamp(l.clock.BodyTime(l.speculative)), waiter{}); rejection != nil {
@@ -261,6 +261,6 @@ func (l *Leader) path() credit.Path {
 	return credit.Path{
 		Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone, Crowded: l.member.Condition.Crowded,
 		// A holder fetches a blob once it has applied its reservation.
-		OnlySyncs: l.drains() && len(l.speculative.Reserved) == 0 && l.saved.View.Version >= record.ForwardVersion,
+		OnlySyncs: l.drains() && len(l.speculative.Reserved) == 0,
 	}
 }

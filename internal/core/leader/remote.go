@@ -57,8 +57,8 @@ func (l *Leader) remoteLag() string {
 	return ""
 }
 
-// blinds reports whether a remote holder is to be blind from now on.
-func (l *Leader) blinds() bool { return l.speculative.View.Version >= view.BlindVersion }
+// blinds reports whether a remote holder is to be blind.
+func (l *Leader) blinds() bool { return !l.member.Tuning.ReadableRemote }
 
 // salt keeps a blind holder, which is shown the hash of each record that changes the view, from testing guesses at one.
 // A member's record has a nonce already, a plan has the program's hash, and a change of holders has no secret.

@@ -172,7 +172,7 @@ func (l *Leader) pollPlan() {
 // mayContinue reports whether a plan moves nothing, and each host that has work still has its runner. See journal/continued-plans.md.
 func (l *Leader) mayContinue(plan *view.Plan, links []*streamServer) bool {
 	v := l.speculative.View
-	return v.Version >= view.ContinueVersion && v.Version == l.startedAt && l.running != 0 && plan.MovesNothing(&v.Plan) &&
+	return v.Version == l.startedAt && l.running != 0 && plan.MovesNothing(&v.Plan) &&
 		!slices.ContainsFunc(links, func(link *streamServer) bool { return link.epoch != l.running && plan.Employs(link.host) })
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -11,7 +10,7 @@ import (
 func (l *Leader) signer(by *service.Caller, input string) string {
 	v, graph := l.speculative.View, l.speculative.Graph
 	c, known := graph.Index(input)
-	if by == nil || !known || v.Version < record.SignedSince {
+	if by == nil || !known {
 		return ""
 	}
 	if name := v.NameOfCaller(by.Credential); graph.Components[c].Kind == "variable" || view.IsSignIn(name) {

@@ -51,7 +51,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 
 // returnAt encodes a briefing.Return, or is nil if the runners may not know those.
 func (l *Leader) returnAt(at int64) []byte {
-	if l.startedAt < briefing.ReturnsSince || l.speculative.Graph.Hash != l.saved.Graph.Hash {
+	if l.speculative.Graph.Hash != l.saved.Graph.Hash {
 		return nil
 	}
 	return briefing.ReturnAt(at, l.speculative).Append(nil)

@@ -116,9 +116,7 @@ func (l *Leader) refusals() (list record.Troubles) {
 			list = list.Add(record.Trouble{Kind: record.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
 	}
-	if l.saved.View.Version >= record.RefusedInputsSince {
-		list.NoteRefusedInputs(refused)
-	}
+	list.NoteRefusedInputs(refused)
 	if l.brokerFailed {
 		list = append(list, record.Trouble{Kind: record.Paused, Component: record.BrokerName, Count: 1, Cause: l.brokerFault()})
 	}

@@ -33,6 +33,8 @@ type Tuning struct {
 	Senders int
 	// Newest is the highest version that the member says it can work at, so that a simulation can mix releases.
 	Newest version.Number
+	// ReadableRemote has a leader leave a remote holder readable, so that a simulation can have one that joined before version 6.
+	ReadableRemote bool
 }
 
 // WithDefaults fills in the zero fields.
@@ -49,6 +51,7 @@ func (t Tuning) WithDefaults() Tuning {
 		Senders:         cmp.Or(t.Senders, 256),
 		Newest:          cmp.Or(t.Newest, version.Newest),
 		DiskScale:       cmp.Or(t.DiskScale, 1),
+		ReadableRemote:  t.ReadableRemote,
 	}
 }
 

@@ -93,9 +93,6 @@ const (
 // EchoSince is the first version in which a step names the values that it was fed.
 const EchoSince = 7
 
-// PrepareSince is the first version in which members build a program ahead of its deploy.
-const PrepareSince = 6
-
 // Hello is what a leader needs to know to plan for a member.
 type Hello struct {
 	Condition Condition `json:"condition"`

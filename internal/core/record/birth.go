@@ -3,12 +3,8 @@ package record
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
-
-// BirthsSince is the first version at which a Birth is saved as such. Before that it is saved as a FormerAge.
-const BirthsSince version.Number = 6
 
 // Birth is when a value was sent, or its timer was due. All that is made from the value keeps it, and a block
 // that holds the value back adds its wait. It stays as it was first noted. See journal/births.md.

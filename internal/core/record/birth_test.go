@@ -21,10 +21,34 @@ func hiddenOutage() (started, set view.Clock) {
 	return started, started.After(&view.Plan{Epoch: 3, Retiming: &view.Retiming{By: int64(3 * time.Hour), Joins: true}})
 }
 
+// saving is the circumstances of a step.
+type saving struct {
+	version version.Number
+	epoch   uint64
+	clock   *view.Clock
+}
+
+// saved gives a Corrected origin as a host of that version wrote it.
+func (s saving) saved(o Origin) SavedOrigin {
+	saved := o.Saved(s.epoch)
+	if s.version >= 6 || !saved.HasBirth {
+		return saved
+	}
+	born := s.clock.Corrected(o.Birth.At, o.Birth.Epoch)
+	a := FormerAge{Fresh: born - o.Time}
+	if a.Fresh < 0 || o.Birth.Outside != 0 {
+		a.Deferred = -a.Fresh - o.Birth.Outside
+	}
+	if s.clock.HasOutageSince(o.Birth.Epoch) {
+		a.Birth = Carried{o.Birth.Epoch, born - o.Birth.At}
+	}
+	return SavedOrigin{Origin: o, Former: a}
+}
+
 // resaved has a host copy an origin in an epoch, and another read it.
-func resaved(o Origin, from uint64, saving Saving) Origin {
-	saved := saving.Saved(o.Corrected(saving.Clock, from))
-	for _, read := range (Chunk{First: 1, Count: 1, Epoch: saving.Epoch, Origins: saved.AppendRun(nil, 1)}).Runs() {
+func resaved(o Origin, from uint64, s saving) Origin {
+	saved := s.saved(o.Corrected(s.clock, from))
+	for _, read := range (Chunk{First: 1, Count: 1, Epoch: s.epoch, Origins: saved.AppendRun(nil, 1)}).Runs() {
 		o = read
 	}
 	return o
@@ -35,10 +59,10 @@ func TestACopyAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 	started, set := hiddenOutage()
 	original := Origin{Time: shutdown, Now: shutdown, Birth: Birth{Noted: view.Noted{At: shutdown, Epoch: 1}}}
 	overtaken := original.Corrected(&started, 1).Behind(&Origin{Time: shutdown + int64(5*time.Second), Seq: 1})
-	for _, v := range []version.Number{BirthsSince - 1, BirthsSince} {
+	for _, v := range []version.Number{5, 6} {
 		for o, epoch := range map[Origin]uint64{original: 1, original.Refined(1): 1, original.Behind(&Origin{Time: shutdown + 1000, Seq: 1}): 1, overtaken: 2} {
-			copied := resaved(o, epoch, Saving{v, 2, &started})
-			for _, c := range []Origin{o, copied, resaved(copied, 2, Saving{v, 3, &set})} {
+			copied := resaved(o, epoch, saving{v, 2, &started})
+			for _, c := range []Origin{o, copied, resaved(copied, 2, saving{v, 3, &set})} {
 				if at, _ := set.Earliest(c.Birth.Noted); at != shutdown {
 					t.Errorf("at version %d, %+v seems %v younger than it is", v, c, time.Duration(at-shutdown))
 				}
@@ -60,11 +84,11 @@ func TestABirthOutlastsAnyCopiesOutagesStepsAndAnUpgrade(t *testing.T) {
 				retiming = &view.Retiming{Fresh: true, Gap: 1 + some(), Margin: int64(time.Second), Soon: random.IntN(2) == 0}
 			}
 			clock = clock.After(&view.Plan{Epoch: epoch, Retiming: retiming})
-			saving := Saving{BirthsSince, epoch, &clock}
+			s := saving{6, epoch, &clock}
 			if epoch < upgrade {
-				saving.Version--
+				s.version--
 			}
-			copied = resaved(copied, epoch-1, saving)
+			copied = resaved(copied, epoch-1, s)
 			got, _ := clock.Earliest(copied.Birth.Noted)
 			if want, _ := clock.Earliest(birth.Noted); got != want || copied.Birth.Entered(&clock) != birth.Entered(&clock) {
 				t.Fatalf("seed %d, epoch %d: %+v has become %+v", seed, epoch, birth, copied.Birth)
@@ -73,14 +97,14 @@ func TestABirthOutlastsAnyCopiesOutagesStepsAndAnUpgrade(t *testing.T) {
 	}
 }
 
-func TestABirthIsSavedOnlyIfItSaysSomethingAndOnlyFromItsVersion(t *testing.T) {
+func TestABirthIsSavedOnlyIfItSaysSomething(t *testing.T) {
 	own, late := Birth{Noted: view.Noted{At: 9, Epoch: 2}}, Birth{view.Noted{At: 4, Epoch: 2}, 3}
 	for _, c := range []struct {
 		version version.Number
 		birth   Birth
 		want    string
 	}{{5, own, "011200"}, {6, own, "011200"}, {5, late, "0112440904"}, {6, late, "01128006090206"}} {
-		saved := Saving{c.version, 2, new(view.Clock)}.Saved(Origin{Time: 9, Now: 9, Birth: c.birth})
+		saved := saving{c.version, 2, new(view.Clock)}.saved(Origin{Time: 9, Now: 9, Birth: c.birth})
 		if got := hex.EncodeToString(saved.AppendRun(nil, 1)); got != c.want {
 			t.Errorf("at version %d, %+v is written as %s, and stored logs have %s", c.version, c.birth, got, c.want)
 		}

@@ -54,9 +54,6 @@ type BrokerFeed struct {
 	Gaps []byte `since:"6"`
 }
 
-// GapsSince is the first version whose feeds may have Gaps.
-const GapsSince = 6
-
 // Times yields the feed's values in runs: how many, and when they entered.
 func (f *BrokerFeed) Times(yield func(count int, at int64) bool) {
 	count, at := 1, f.Time

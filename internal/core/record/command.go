@@ -106,9 +106,6 @@ type Command struct {
 // InspectVersion is the first in which replicas compare their contents, and keep a copy that is overruled.
 const InspectVersion = 5
 
-// ForwardVersion is the first in which a plan may forward backlogs.
-const ForwardVersion = 6
-
 // Inspect names the stored key at which a stretch of the state starts. Its zero value is the beginning.
 type Inspect struct {
 	Kind   byte   `json:"kind,omitempty" since:"5"`

@@ -1,7 +1,5 @@
 package record
 
-import "github.com/hearthnet/bodyline/internal/core/view"
-
 // FormerAge is how an origin gave its age before version 6. The judge still gives one to a message of the broker.
 type FormerAge struct {
 	// Fresh is how long after the origin's Time the value was born, and Deferred how long before that it entered the Body.
@@ -17,17 +15,4 @@ func (a *FormerAge) birth(o *Origin, epoch uint64) Birth {
 		born.Carried = o.Carried
 	}
 	return Birth{born.Noted(epoch), max(-a.Fresh-a.Deferred, 0)}
-}
-
-// formerAgeOf is for a Corrected origin.
-func formerAgeOf(o *Origin, clock *view.Clock) FormerAge {
-	born := clock.Corrected(o.Birth.At, o.Birth.Epoch)
-	a := FormerAge{Fresh: born - o.Time}
-	if a.Fresh < 0 || o.Birth.Outside != 0 {
-		a.Deferred = -a.Fresh - o.Birth.Outside
-	}
-	if clock.HasOutageSince(o.Birth.Epoch) {
-		a.Birth = Carried{o.Birth.Epoch, born - o.Birth.At}
-	}
-	return a
 }

@@ -1,7 +1,5 @@
 package record
 
-import "github.com/hearthnet/bodyline/internal/core/version"
-
 // Loss reports readings that a source took, or may have taken, and the Body never saved.
 type Loss struct {
 	Component string `json:"component"`
@@ -33,9 +31,6 @@ type LossReport struct {
 	// Refused says instead that the tenure goes on, and gives up those readings up to Last that are not saved.
 	Refused bool `json:"refused,omitempty" since:"5"`
 }
-
-// UnconfirmedSince is the first version that has the record Unconfirmed.
-const UnconfirmedSince version.Number = 6
 
 // Unconfirmed reports webhooks that a host has answered with 503 or 504, as a possible loss.
 type Unconfirmed struct {

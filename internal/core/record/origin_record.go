@@ -3,7 +3,6 @@ package record
 import (
 	"encoding/binary"
 
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -41,24 +40,9 @@ func (s *SavedOrigin) in(epoch uint64) Origin {
 	return o
 }
 
-// Saving is the circumstances of a step.
-type Saving struct {
-	Version version.Number
-	Epoch   uint64
-	Clock   *view.Clock
-}
-
-// Saved returns the form in which a Corrected origin is saved.
-func (s Saving) Saved(o Origin) SavedOrigin {
-	saved := SavedOrigin{Origin: o}
-	switch {
-	case o.Birth == Birth{Noted: o.Noted(s.Epoch)}:
-	case s.Version >= BirthsSince:
-		saved.HasBirth = true
-	default:
-		saved.Former = formerAgeOf(&saved.Origin, s.Clock)
-	}
-	return saved
+// Saved returns the form in which a Corrected origin is saved in an epoch.
+func (o Origin) Saved(epoch uint64) SavedOrigin {
+	return SavedOrigin{Origin: o, HasBirth: o.Birth != Birth{Noted: o.Noted(epoch)}}
 }
 
 // AppendRun adds count values, from this one on, to the Origins of a Chunk or an Emission.

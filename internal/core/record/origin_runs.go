@@ -44,9 +44,9 @@ func (rs *Runs) DropBefore(seq uint64) {
 }
 
 // Append encodes the origins of the values from first to last.
-func (rs Runs) Append(dst []byte, first, last uint64, saving Saving) []byte {
+func (rs Runs) Append(dst []byte, first, last uint64, epoch uint64) []byte {
 	for rs = rs.From(first); first <= last; rs = rs[1:] {
-		saved, next := saving.Saved(rs[0].After(first-rs[0].First)), last+1
+		saved, next := rs[0].After(first-rs[0].First).Saved(epoch), last+1
 		if len(rs) > 1 {
 			next = min(next, rs[1].First)
 		}

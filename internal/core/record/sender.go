@@ -42,9 +42,6 @@ type Setback struct {
 	Cause     string `json:"cause" since:"7"`
 }
 
-// SignedSince is the first version in which traces say who sent a value.
-const SignedSince = 6
-
 // Sender is the log's record of one sender. Its values are numbered from 1.
 type Sender struct {
 	ID    uint64 `json:"id"`
@@ -86,9 +83,6 @@ type CallOutcome struct {
 	Seq     uint64 `json:"seq,omitempty" since:"6"`
 	Failure string `json:"failure,omitempty" since:"6"`
 }
-
-// ConcludeSince is the first version that has the record Conclude.
-const ConcludeSince version.Number = 6
 
 // Range is the sequence numbers from First to Last.
 type Range struct {

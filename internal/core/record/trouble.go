@@ -87,9 +87,6 @@ func (list Troubles) Add(t Trouble) Troubles {
 	return list
 }
 
-// RefusedInputsSince is the first version in which a Trouble has Inputs.
-const RefusedInputsSince = 6
-
 // NoteRefusedInputs keeps, as a bit for each position in the program, the inputs and sources that are refused for room.
 func (list Troubles) NoteRefusedInputs(bits *big.Int) {
 	if i := slices.IndexFunc(list, func(t Trouble) bool { return t.Kind == AtLimit }); i >= 0 {

@@ -50,7 +50,7 @@ type seat struct {
 
 func openerOf(id uint64) seal.Opener { return seal.OpenerOf([]byte{byte(id)}) }
 
-func newTrio(t *testing.T) *trio { return newTrioAt(t, view.BlindVersion) }
+func newTrio(t *testing.T) *trio { return newTrioAt(t, 6) }
 
 func newTrioAt(t *testing.T, number version.Number) *trio {
 	c := &trio{T: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)).Uint64}

@@ -33,12 +33,7 @@ func (s *scope) Lateness(wait time.Duration, end time.Time) record.Lateness {
 	if s.unit.closesLoop {
 		return record.Lateness{}
 	}
-	r := s.unit.runner
-	late := s.origin.Birth.Held(&r.Clock, wait, unixNano(end))
-	if r.Version < record.BirthsSince {
-		late.Outside = 0
-	}
-	return late
+	return s.origin.Birth.Held(&s.unit.runner.Clock, wait, unixNano(end))
 }
 
 // starts is the lateness of a timer as it is set.
@@ -55,7 +50,7 @@ func (s *scope) Spanning(late record.Lateness, end component.Stamp) record.Laten
 }
 
 func (u *unit) spanning(late record.Lateness, end view.Noted) record.Lateness {
-	if u.closesLoop || u.runner.Version < record.BirthsSince {
+	if u.closesLoop {
 		return late
 	}
 	return late.Spanning(&u.runner.Clock, end)

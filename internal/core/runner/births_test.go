@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -56,18 +55,15 @@ func TestABlockThatHoldsAnOldCommandAddsOnlyItsWait(t *testing.T) {
 		`delay "it" {; from = phone; for = "5s";}`:                  {-95},
 		`debounce "it" {; from = phone; for = "5s";}`:               {-95},
 	} {
-		for _, at := range []version.Number{record.BirthsSince - 1, record.BirthsSince} {
-			t.Run(fmt.Sprint(strings.Fields(it)[0], at), func(t *testing.T) {
-				o := newOwner(t, fromPhone+it+actOnIt)
-				o.config.Version = at
-				o.without()
-				start := o.now
-				o.publish("1", 100*time.Second)
-				o.without() // The birth is saved with the wait.
-				o.live(o.now + int64(time.Minute))
-				o.bornAt(start, want...)
-			})
-		}
+		t.Run(strings.Fields(it)[0], func(t *testing.T) {
+			o := newOwner(t, fromPhone+it+actOnIt)
+			o.without()
+			start := o.now
+			o.publish("1", 100*time.Second)
+			o.without() // The birth is saved with the wait.
+			o.live(o.now + int64(time.Minute))
+			o.bornAt(start, want...)
+		})
 	}
 }
 

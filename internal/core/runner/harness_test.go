@@ -295,9 +295,6 @@ func (w *world) correct(hosts int, by time.Duration) {
 
 // returned is the Return that a leader would tell of now.
 func (w *world) returned() briefing.Return {
-	if cmp.Or(w.config.Version, version.Newest) < briefing.ReturnsSince {
-		return briefing.Return{}
-	}
 	return briefing.ReturnAt(w.now, w.speculative)
 }
 

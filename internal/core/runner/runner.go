@@ -62,7 +62,7 @@ type Config struct {
 	Version version.Number
 	// Margin is how far the times given to Round may be ahead of the leader's, and of those of earlier epochs.
 	Margin time.Duration
-	// Slack is how long before it was sent a value's time may be. See record.StampAge.
+	// Slack is how long before it was sent a value's time may be. See record.TimerSlack.
 	Slack time.Duration
 
 	// CacheBytes may be changed between rounds.

@@ -186,7 +186,7 @@ func (r *Runner) addEmission(w *window) {
 func (r *Runner) originsOf(stream int, rs record.Runs, first, last uint64) []byte {
 	start := len(r.buffer)
 	if r.graph.HasOrigins(stream) {
-		r.buffer = rs.Append(r.buffer, first, last, record.Saving{Version: r.Version, Epoch: r.Plan.Epoch, Clock: &r.Clock})
+		r.buffer = rs.Append(r.buffer, first, last, r.Plan.Epoch)
 	}
 	return r.buffer[start:]
 }

@@ -3,7 +3,6 @@ package runner
 import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/keytable"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/tracer"
 )
@@ -33,7 +32,7 @@ func (c *call) trace(err error, in *inlet, v *item) {
 		r.Tracer.Skip(u.index)
 		return
 	}
-	told := r.Tracer.Open(tracer.Call{Component: u.index, Time: c.now, Type: in.valueType(), Err: err, Numbers: r.Version >= record.SignedSince})
+	told := r.Tracer.Open(tracer.Call{Component: u.index, Time: c.now, Type: in.valueType(), Err: err})
 	if in != nil {
 		told.Input, told.Seq, told.Row, told.Value = in.input, in.cursor+1, v.row, v.value
 	} else if c.ringing {

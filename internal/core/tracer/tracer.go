@@ -61,8 +61,6 @@ type Call struct {
 	Seq   uint64
 	Row   []byte
 	Value component.Value
-	// Numbers is set if the Body's version lets the note of a value from outside have its Seq.
-	Numbers bool
 	// Rang is nil unless it was for the timer of that name.
 	Rang *string
 	Err  error
@@ -141,7 +139,7 @@ func (t *Tracer) Note() int {
 		}
 	case c.Input == component.Inbox && spec.Edge == shape.Effect:
 		n.Facts = trace.Entered | trace.Answered
-	case c.Input == component.Inbox && c.Numbers && spec.TakesSends():
+	case c.Input == component.Inbox && spec.TakesSends():
 		n.Facts, n.Seq = trace.Entered|trace.Numbered, c.Seq
 	case c.Input == component.Inbox:
 		n.Facts = trace.Entered

@@ -13,12 +13,12 @@ type Number int
 // This build can work in a Body of any version from Oldest to Newest. It reads all earlier data too,
 // and raises such a Body to Oldest as soon as it leads.
 const (
-	Oldest Number = 5
+	Oldest Number = 6
 	Newest Number = 7
 )
 
 // oldestRelease is the release that takes a Body to Oldest.
-const oldestRelease = "3b4e5495"
+const oldestRelease = "78350ae1"
 
 // FirstLanguage is the first version whose programs name their language. Earlier programs have the language 0.
 const FirstLanguage = 4

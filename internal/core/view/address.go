@@ -7,9 +7,6 @@ import (
 	"slices"
 )
 
-// RouterSince is the first version in which a Member has a Router.
-const RouterSince = 6
-
 // Address is where devices find the Body, whichever hosts are up. It is zero if there is none.
 type Address struct {
 	// IP is an IPv4 address with the length of its network, such as 192.168.1.50/24. It may be empty.

@@ -5,9 +5,6 @@ import (
 	"reflect"
 )
 
-// ContinueVersion is the first in which a plan may leave the runners at work.
-const ContinueVersion = 6
-
 // RunnersEpoch is the epoch in which the plan's runners started, and which their steps name.
 func (p *Plan) RunnersEpoch() uint64 { return cmp.Or(p.Continues, p.Epoch) }
 

@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// BlindVersion is the first in which a remote holder can be Blind.
-const BlindVersion = 6
-
 // Outline returns all that a blind holder may read of the view, which is what it needs to find the members, to answer their roll calls,
 // and to tell its operator whether the holders are as they should be.
 // It lists what is kept, so a new field is hidden until somebody adds it here.

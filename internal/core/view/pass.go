@@ -1,8 +1,5 @@
 package view
 
-// PassVersion is the first in which a removal has the home replace its secret for the relays.
-const PassVersion = 6
-
 // PassStage is a step in that. The relays take the old pass until it is over, so no fault keeps the holders from meeting there.
 type PassStage string
 

@@ -2,9 +2,6 @@ package view
 
 import "github.com/hearthnet/bodyline/internal/core/ident"
 
-// SealVersion is the first in which a Member has a SealKey.
-const SealVersion = 6
-
 // BlobSecret returns that under which new blobs are sealed for a blind holder, or zero.
 func (v *View) BlobSecret() ident.Hash {
 	if m := v.find(func(m *Member) bool { return !m.BlobSecret.IsZero() }); m != nil {

@@ -8,9 +8,6 @@ const (
 	OneSeat Seats = "one"
 	// ThreeSeats keeps each value on two disks, and stops the Body while the sleepers are needed.
 	ThreeSeats Seats = "three"
-
-	// SeatsVersion is the first in which a Body has the choice.
-	SeatsVersion = 6
 )
 
 // StayOn counts the members that may hold and are no sleepers. A remote holder is among them.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/api"
@@ -16,9 +15,6 @@ import (
 func parseBackupKey(v *view.View, text string) (string, error) {
 	if text == host.None {
 		return "", nil
-	}
-	if v.Version < view.BlindVersion {
-		return "", fmt.Errorf("it needs version %d; upgrade every member first", view.BlindVersion)
 	}
 	_, err := archive.Recipients([]string{text})
 	return text, err

@@ -26,7 +26,7 @@ func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer 
 	switch {
 	case doubt != nil:
 		return nil, access.WithDoubt(doubt, true)
-	case r.Body.View().Version < record.ConcludeSince, err == nil && fresh && latest == d.program && d.leavesNoCopy:
+	case err == nil && fresh && latest == d.program && d.leavesNoCopy:
 		return answer.Value, err
 	case err != nil:
 		call.Outcome.Failure = record.Clip(access.AsFailure(err).Reason)
@@ -49,7 +49,7 @@ func (d *callWatcher) conclude(r *Request, firstName string, fresh bool, answer 
 // Otherwise it returns the failures that the Body has kept for the call.
 func storedFailure(r *Request, firstName string) ([]record.Setback, error) {
 	call := record.Conclude{FirstName: firstName, Sender: hookSender(r, firstName).Name}
-	if call.Sender == "" || r.Body.View().Version < record.ConcludeSince {
+	if call.Sender == "" {
 		return nil, nil
 	}
 	stored, doubt := access.Submit(r.Context(), r.Body, record.Command{Conclude: &call})

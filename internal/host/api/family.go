@@ -41,8 +41,6 @@ func screenOffers(v *view.View, words []string) ([]string, error) {
 	switch {
 	case len(words) == 0:
 		return nil, nil
-	case v.Version < record.ScreensVersion:
-		return nil, api.Errorf(body.Rejected, "screens need version %d; upgrade every member first", record.ScreensVersion)
 	case len(words) > maxScreenOffers:
 		return nil, api.Errorf(body.Rejected, "a screen offers %d words at most", maxScreenOffers)
 	}

@@ -57,7 +57,7 @@ func (s *Server) invite(r *Request) (any, error) {
 	v := r.Body.View()
 	return api.Invitation{
 		ID: rec.Secret.Short(), Issuer: issuerName(v, rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC(),
-		Remote: rec.Remote, Blind: rec.Remote && v.Version >= view.BlindVersion,
+		Remote: rec.Remote, Blind: rec.Remote,
 	}, err
 }
 

@@ -62,7 +62,7 @@ func reportTallies(b *host.Body) {
 
 func reportOf(b *host.Body, t hooktally.Tally) record.Command {
 	failure, when := t.Last, t.At.UTC().Format(time.RFC3339)
-	if t.Sort == hooktally.Unconfirmed && b.View().Version >= record.UnconfirmedSince {
+	if t.Sort == hooktally.Unconfirmed {
 		last := fmt.Sprintf("the last, at %s, had %.100s: %s", when, failure.Value, failure.Cause)
 		return record.Command{Unconfirmed: &record.Unconfirmed{Input: failure.Component, Count: t.Count, Last: last}}
 	}

@@ -34,7 +34,7 @@ func remove(r *Request) (any, error) {
 	if err := checkMembers(v, removal.Keep); err != nil {
 		return nil, err
 	}
-	retire.Exposes = !removal.KeepTokens && !removal.KeepAll && v.Version >= view.PassVersion
+	retire.Exposes = !removal.KeepTokens && !removal.KeepAll
 	if !removal.KeepTokens && !removal.KeepAll && r.Grant.Issuer().Member != member.ID {
 		retire.Question = &record.Question{Keep: removal.Keep}
 		if asker := v.Sponsor(r.Grant.Issuer()); asker != nil && asker.ID != member.ID {

@@ -182,7 +182,7 @@ func (f *owner) review(setting view.Address) {
 		f.failure = nil
 	}
 	fitness, site := f.survey(setting)
-	fitness.Isolation = f.isolation(site, fitness.CanHold() && f.body.View().Version >= address.IsolationSince)
+	fitness.Isolation = f.isolation(site, fitness.CanHold())
 	if f.name != nil && f.name.Survey() {
 		f.name.Announce()
 	}

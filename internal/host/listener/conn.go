@@ -40,8 +40,6 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
-	// datesRepeats is set if the broker may be told how old those can be.
-	datesRepeats bool
 	// log is told of a panic in reading or writing, which ends only this connection.
 	log shield.Log
 	// place is held until the broker has answered the CONNECT.
@@ -222,11 +220,8 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 	out.finish(err)
 }
 
-// lastEvent ends the connection at the broker. From RepeatsSince on, it says since when the client may have waited for an answer.
+// lastEvent ends the connection at the broker. It says since when the client may have waited for an answer.
 func (c *conn) lastEvent(farewell brokerlink.Farewell) brokerlink.Event {
-	if !c.datesRepeats {
-		return brokerlink.Event{Kind: brokerlink.Close, Body: wire.MustJSON(farewell)}
-	}
 	wait := nonblock.Uptime() - max(c.answeredAt, c.came)
 	farewell.Unanswered = farewell.Fault == "" && len(c.unanswered) > 0 && wait >= brokerlink.LateAge
 	return brokerlink.Event{Body: wire.MustJSON(farewell)}.Dated(brokerlink.Quit, wait)

@@ -67,7 +67,7 @@ func (l *Listener) date(c *conn, hello *brokerlink.Hello) {
 func (h *hub) entryBefore(c *conn) brokerlink.Place {
 	select {
 	case <-h.known:
-		if c.datesRepeats && h.startedAt < c.came {
+		if h.startedAt < c.came {
 			return h.firstKnew
 		}
 	case <-h.ctx.Done():

@@ -121,9 +121,7 @@ func (c *conn) readHello(pk *packets.Packet) (*brokerlink.Hello, error) {
 		hello.Will, hello.WillDelay = encodeMessage(p.WillTopic, p.WillPayload, p.WillQos, p.WillRetain, &p.WillProperties), p.WillProperties.WillDelayInterval
 	}
 	c.silence, c.largest, c.transient = time.Duration(p.Keepalive)*time.Second*3/2, properties.MaximumPacketSize, hello.Expiry == 0
-	if c.datesRepeats {
-		hello.Silence = c.silence
-	}
+	hello.Silence = c.silence
 	if c.ownAliases.most = min(int(properties.TopicAliasMaximum), maxOwnAliases); p.Keepalive > longestKeepAlive {
 		c.keepAlive = longestKeepAlive // Some clients overlook that, so each is still allowed the silence that it chose.
 	}

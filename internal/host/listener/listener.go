@@ -93,7 +93,6 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 		return
 	}
 	c := newConn(socket, l.body.Host().Unwatched)
-	c.datesRepeats = l.body.View().Version >= brokerlink.RepeatsSince
 	c.place, c.log, c.room = place, l.body.Logger().Error, &claim{intake: l.intake}
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()

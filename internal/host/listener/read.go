@@ -120,19 +120,14 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 	default:
 		pk.TopicName = c.aliases[alias-1]
 	}
-	repeat := pk.FixedHeader.Dup && pk.FixedHeader.Qos > 0
-	unmarks := repeat && pk.FixedHeader.Qos == 1 && !c.datesRepeats // A broker of 3b4e5495 would keep the mark for a message at QoS 2.
-	if repeat {
+	if pk.FixedHeader.Dup && pk.FixedHeader.Qos > 0 {
 		if err := send(brokerlink.Duplicate, pk.PacketID, nil); err != nil {
 			return err
 		}
 	}
 	e := c.aged(brokerlink.Event{Kind: brokerlink.Publish, Body: encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties)})
 	*pk = packets.Packet{PacketID: pk.PacketID} // The event may have to wait, and has its own copy.
-	if err := send(e.Kind, pk.PacketID, e.Body); err != nil || !unmarks {
-		return err
-	}
-	return send(brokerlink.Duplicate, 0, nil)
+	return send(e.Kind, pk.PacketID, e.Body)
 }
 
 // maxFilters is the most that one packet may list, which bounds the broker's work for one event.

@@ -12,18 +12,15 @@ import (
 )
 
 // See journal/bugs/broker-outage-keeps-old-command.md.
-func TestARepeatAtQoS1IsMarkedAtEachVersion(t *testing.T) {
-	const mark, publish = brokerlink.Duplicate, brokerlink.Publish
-	for dates, want := range map[bool][]any{true: {mark, 7, publish, 7}, false: {mark, 7, publish, 7, mark, 0}} {
-		c := &conn{datesRepeats: dates, lapse: lapse{countedAt: nonblock.Uptime()}, arrivals: arrivals{from: nonblock.Uptime() + time.Hour}}
-		var got []any
-		pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1, Dup: true}, PacketID: 7, TopicName: "door"}
-		err := c.takePublish(&pk, func(kind brokerlink.EventKind, packet uint16, _ []byte) error {
-			got = append(got, kind, packet)
-			return nil
-		})
-		if err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
-			t.Errorf("the broker was sent %v (%v), want %v", got, err, want)
-		}
+func TestARepeatAtQoS1IsMarked(t *testing.T) {
+	c := &conn{lapse: lapse{countedAt: nonblock.Uptime()}, arrivals: arrivals{from: nonblock.Uptime() + time.Hour}}
+	var got []any
+	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1, Dup: true}, PacketID: 7, TopicName: "door"}
+	err := c.takePublish(&pk, func(kind brokerlink.EventKind, packet uint16, _ []byte) error {
+		got = append(got, kind, packet)
+		return nil
+	})
+	if want := []any{brokerlink.Duplicate, 7, brokerlink.Publish, 7}; err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("the broker was sent %v (%v), want %v", got, err, want)
 	}
 }

@@ -12,7 +12,7 @@ import (
 func joinedOnlyByTheRemoteHolder(t *testing.T, readable bool) {
 	adjust := func(w *world) {
 		w.expectRemote()
-		w.lax, w.relayed, w.foundedOld, w.foundedOldest = false, true, readable, readable
+		w.lax, w.relayed, w.foundedOld, w.readableRemote = false, true, readable, readable
 	}
 	requirePass(t, scripted(3, adjust, func(w *world) {
 		remote, laptop := w.addRemote()

@@ -138,6 +138,7 @@ func (m *machine) start() {
 	config := body.Config{Key: m.key, Opener: m.opener(), View: m.view, Load: m.load, Tuning: m.tuning}
 	m.drawRelease()
 	config.Tuning.DiskScale, config.Tuning.Newest, config.Needs = diskScale, m.installed, m.needs
+	config.Tuning.ReadableRemote = m.readableRemote && m.installed == thisRelease
 	if p.diskless {
 		config.NoStorage = errFull.Error()
 	} else {

@@ -92,7 +92,7 @@ func (c *mqttConn) send(kind brokerlink.EventKind, packet uint16, body []byte) {
 
 func (c *mqttConn) end() {
 	last := brokerlink.Event{Kind: brokerlink.Close, Body: wire.MustJSON(brokerlink.Farewell{})}
-	if p := c.listener.process; !p.dead && p.member.View().Version >= brokerlink.RepeatsSince {
+	if !c.listener.process.dead {
 		last = last.Dated(brokerlink.Quit, c.client.now-c.answeredAt)
 	}
 	c.send(last.Kind, 0, last.Body)

@@ -79,7 +79,7 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 func (w *world) newMachine(offers []string) *machine {
 	name := fmt.Sprint("host", len(w.machines)+1)
 	m := &machine{world: w, number: len(w.machines), name: name, offers: offers, place: w.drawPlace(offers), drive: w.newDrive()}
-	m.clock.origin, m.release = dawn, release{installed: w.firstRelease(), allows: w.firstRelease()}
+	m.clock.origin, m.release = dawn, release{installed: thisRelease, allows: thisRelease}
 	if !w.foundedOld || w.mixed { // in a mixed world, the version may rise before it has joined
 		m.install(nextRelease)
 	}

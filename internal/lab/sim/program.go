@@ -147,7 +147,7 @@ func (w *world) language() version.Number {
 	case w.newest != nil:
 		return w.newest.Version
 	case w.foundedOld:
-		return w.firstRelease()
+		return thisRelease
 	}
 	return nextRelease
 }

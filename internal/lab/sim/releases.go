@@ -11,16 +11,8 @@ import (
 // A machine runs one of two releases: this build held to the version before its newest, or as it is.
 const thisRelease, nextRelease = version.Newest - 1, version.Newest
 
-// foundAtOldest founds the Body at the oldest version that this build runs, for the stories of what only that one does.
-func (w *world) foundAtOldest() { w.foundedOld, w.foundedOldest = true, true }
-
-// firstRelease is what a Body that is founded old begins with.
-func (w *world) firstRelease() version.Number {
-	if w.foundedOldest {
-		return version.Oldest
-	}
-	return thisRelease
-}
+// foundWithReadableRemote has a remote holder join as one did before version 6. It stays readable until the hosts are upgraded.
+func (w *world) foundWithReadableRemote() { w.foundedOld, w.readableRemote = true, true }
 
 // beginsOld reports whether a run founds its Body at the older version, and so goes through an upgrade.
 func beginsOld(story string, seed uint64) bool {

@@ -39,7 +39,7 @@ func (w *world) prepareForRemote() {
 	}
 	w.expectRemote()
 	if name == readableStory || name == conversionStory {
-		w.foundAtOldest()
+		w.foundWithReadableRemote()
 	}
 	if name == loneServerStory { // so that a short night has two bases
 		w.tuning.CheckpointBytes = 2 << 10

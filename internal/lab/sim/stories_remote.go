@@ -45,7 +45,7 @@ func (w *world) admitRemote() (remote *machine) {
 	if !slices.Contains(w.holders(), remote) {
 		w.fail("the remote holder has no seat")
 	}
-	if remote.joinedBlind == w.foundedOldest {
+	if remote.joinedBlind == w.readableRemote {
 		w.fail("at version %d, the remote holder has joined with Blind %v", w.newest.Version, remote.joinedBlind)
 	}
 	p := remote.process

@@ -55,7 +55,7 @@ func (w *world) blobNamed(name string) (id blob.ID) {
 // plantBlob makes a secret of the hash of each blob at home, since with that its key follows from the view.
 func (d *drive) plantBlob(name string) {
 	w := d.world
-	if w.secrets != nil && !w.foundedOldest && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.remote && m.drive == d }) {
+	if w.secrets != nil && !w.readableRemote && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.remote && m.drive == d }) {
 		hash := w.blobNamed(name).Hash
 		w.secrets.plant("a large value's hash", hash[:])
 	}

@@ -112,7 +112,7 @@ type world struct {
 	recoveringOn []string
 	anyOutcasts  bool
 	// foundedOld gives new machines the older release, and mixed has each start of a host draw its release.
-	foundedOld, foundedOldest, mixed bool
+	foundedOld, readableRemote, mixed bool
 	// lax has the Body use the lax roll call.
 	lax bool
 	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.

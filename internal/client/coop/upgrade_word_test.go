@@ -29,14 +29,14 @@ import (
 
 var newBinary = []byte(strings.Repeat("the new binary\n", 10))
 
-// earlierHost answers as a host of 3b4e5495 does that is alone in its Body.
-type earlierHost struct {
+// loneHost answers as a host does that is alone in its Body.
+type loneHost struct {
 	api.Contact
 	mu    sync.Mutex
 	state api.Installation
 	has   []byte
 	off   bool
-	// holds makes it a holder, and full has it take no piece of a binary.
+	// holds makes it a holder, and full has it keep no word.
 	holds, full bool
 }
 
@@ -47,12 +47,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newEarlierHost(t *testing.T, name string) *earlierHost {
+func newLoneHost(t *testing.T, name string) *loneHost {
 	private, err := transport.NewPrivateKey()
 	must(t, err)
 	certificate, key, err := transport.Certificate(private)
 	must(t, err)
-	h := &earlierHost{state: api.Installation{Release: "v1.0.0", Platform: signed.Platform, Stage: api.Steady}}
+	h := &loneHost{state: api.Installation{Release: "v1.0.0", Platform: signed.Platform, Stage: api.Steady}}
 	server := httptest.NewUnstartedServer(h)
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	server.StartTLS()
@@ -61,7 +61,7 @@ func newEarlierHost(t *testing.T, name string) *earlierHost {
 	return h
 }
 
-func (h *earlierHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *loneHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	content, _ := io.ReadAll(r.Body)
@@ -77,8 +77,12 @@ func (h *earlierHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answer = h.state
 	case step == "offer":
 		answer = api.Received{Bytes: int64(len(h.has))}
-	case step == strconv.Itoa(len(h.has)) && !h.full:
+	case step == strconv.Itoa(len(h.has)):
 		h.has = append(h.has, content...)
+	case step == "word" && !h.full:
+		var word api.Word
+		_ = json.Unmarshal(content, &word)
+		h.state.Word = word.Trial
 	case step == "trial" && bytes.Equal(h.has, newBinary):
 		h.state.Release, h.state.Stage = "v1.1.0", api.OnTrial
 	case step == "verdict" && bytes.Contains(content, []byte(`"keep":true`)):
@@ -91,14 +95,14 @@ func (h *earlierHost) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(answer)
 }
 
-func (h *earlierHost) change(edit func()) {
+func (h *loneHost) change(edit func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	edit()
 }
 
-// upgradeEarlier runs the command from a folder, until it ends or stop says so. It returns each host's last outcome.
-func upgradeEarlier(t *testing.T, dir string, stop func(Result) bool, hosts ...*earlierHost) map[string]Outcome {
+// upgradeAll runs the command from a folder, until it ends or stop says so. It returns each host's last outcome.
+func upgradeAll(t *testing.T, dir string, stop func(Result) bool, hosts ...*loneHost) map[string]Outcome {
 	path := filepath.Join(t.TempDir(), "bodyline")
 	must(t, os.WriteFile(path, newBinary, 0o600))
 	b, err := signed.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), path, "v1.1.0", signed.Platform)
@@ -125,12 +129,12 @@ func upgradeEarlier(t *testing.T, dir string, stop func(Result) bool, hosts ...*
 
 func atFirstTrial(r Result) bool { return r.Outcome == Trying }
 
-func TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoWord(t *testing.T) {
+func TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial(t *testing.T) {
 	t.Parallel()
-	first, second := newEarlierHost(t, "first"), newEarlierHost(t, "second")
-	upgradeEarlier(t, t.TempDir(), atFirstTrial, first, second)
+	first, second := newLoneHost(t, "first"), newLoneHost(t, "second")
+	upgradeAll(t, t.TempDir(), atFirstTrial, first, second)
 	first.change(func() { first.off = true })
-	if got := upgradeEarlier(t, t.TempDir(), nil, first, second); got["second"] != WentBack {
+	if got := upgradeAll(t, t.TempDir(), nil, first, second); got["second"] != WentBack {
 		t.Errorf("the outcomes are %v", got)
 	}
 }
@@ -139,36 +143,36 @@ func TestNoTrialBeginsIfTheHoldersThatAnswerCannotKeepWordOfIt(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	for full, want := range map[bool]Outcome{false: Done, true: Skipped} {
-		first, second := newEarlierHost(t, "first"), newEarlierHost(t, "second")
+		first, second := newLoneHost(t, "first"), newLoneHost(t, "second")
 		first.holds, second.holds = true, true
 		second.change(func() { second.full = full })
-		if got := upgradeEarlier(t, t.TempDir(), nil, first, second); got["first"] != want {
+		if got := upgradeAll(t, t.TempDir(), nil, first, second); got["first"] != want {
 			t.Errorf("the outcomes are %v, and the first should be %s", got, want)
 		}
 	}
 }
 
-func TestATraceBlamesNoHostThatWasOffAllAlong(t *testing.T) {
+func TestWordOfATrialBlamesNoHostThatWasOffAllAlong(t *testing.T) {
 	t.Parallel()
-	first, second, display := newEarlierHost(t, "first"), newEarlierHost(t, "second"), newEarlierHost(t, "display")
+	first, second, display := newLoneHost(t, "first"), newLoneHost(t, "second"), newLoneHost(t, "display")
 	display.change(func() { display.off = true })
 	dir := t.TempDir()
-	upgradeEarlier(t, dir, atFirstTrial, first, second, display)
-	if got := upgradeEarlier(t, dir, nil, first, second, display); got["first"] != Done || got["second"] != Done {
+	upgradeAll(t, dir, atFirstTrial, first, second, display)
+	if got := upgradeAll(t, dir, nil, first, second, display); got["first"] != Done || got["second"] != Done {
 		t.Errorf("the outcomes are %v", got)
 	}
 }
 
-func TestATraceGoesOnceTheTrialsAreOver(t *testing.T) {
+func TestWordOfATrialGoesOnceTheTrialsAreOver(t *testing.T) {
 	t.Parallel()
-	first, second := newEarlierHost(t, "first"), newEarlierHost(t, "second")
+	first, second := newLoneHost(t, "first"), newLoneHost(t, "second")
 	second.change(func() { second.state.Obstacle = "it is busy" })
-	if got := upgradeEarlier(t, t.TempDir(), nil, first, second); got["first"] != Done {
+	if got := upgradeAll(t, t.TempDir(), nil, first, second); got["first"] != Done {
 		t.Fatalf("the first outcomes are %v", got)
 	}
 	first.change(func() { first.off = true })
 	second.change(func() { second.state.Obstacle = "" })
-	if got := upgradeEarlier(t, t.TempDir(), nil, first, second); got["second"] != Done {
+	if got := upgradeAll(t, t.TempDir(), nil, first, second); got["second"] != Done {
 		t.Errorf("the outcomes are %v", got)
 	}
 }
