@@ -7,8 +7,10 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 // Nothing runs from a deploy's record until the hosts have built its program. So they build it first, while the old
@@ -88,12 +90,26 @@ func (p *preparation) end() {
 
 // answerPreview is answerAsLeader for a question with a program, which is first decoded apart from the loop.
 func (link *streamServer) answerPreview(operation uint64, question query.Question) {
-	p := &preparation{leader: link.leader}
+	l, by := link.leader, link.caller
+	p := &preparation{leader: l}
 	p.encode(&record.Deploy{Program: question.Preview})
 	link.await(pending{ready: func() bool { return p.deploy != nil }, enter: func() {
 		link.answerAsLeader(operation, func() msg.Reply {
 			defer runtime.KeepAlive(p)
-			return link.leader.answer(question)
+			reply := l.answer(question)
+			if answer := reply.Answer; answer != nil {
+				checked := preview.CheckPreview(l.present(), question.Preview, answer.Changes, l.deployFacts(by))
+				answer.Changes, answer.Frontier = checked.Changes, checked.Frontier
+			}
+			return reply
 		})
 	}})
+}
+
+func (l *Leader) deployFacts(by *service.Caller) preview.Facts {
+	facts := preview.Facts{Offers: l.offers(), Queued: l.queuedForInputs()}
+	if by != nil {
+		facts.Frontier = by.Frontier
+	}
+	return facts
 }

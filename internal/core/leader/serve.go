@@ -109,9 +109,6 @@ func (link *streamServer) answerAsLeader(operation uint64, answer func() msg.Rep
 // answer adds what only the leader knows.
 func (l *Leader) answer(question query.Question) msg.Reply {
 	reply := l.member.Answer(question)
-	if question.Preview != nil && reply.Answer != nil {
-		reply.Answer.Changes = preview.CheckPreview(l.present(), question.Preview, reply.Answer.Changes, l.offers(), l.queuedForInputs(), l.storage.Held, &l.deployTries)
-	}
 	if question.Reliance && reply.Answer != nil {
 		reply.Answer.Reliance = l.reliance()
 	}
@@ -204,7 +201,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		return
 	}
 	if by != nil && command.Deploy != nil {
-		if result, rejection := preview.CheckDeploy(l.present(), command.Deploy, l.offers(), l.queuedForInputs(), l.storage.Held, &l.deployTries); rejection != nil {
+		if result, rejection := preview.CheckDeploy(l.present(), command.Deploy, l.deployFacts(by)); rejection != nil {
 			link.refuse(operation, result, rejection)
 			return
 		}

@@ -8,6 +8,6 @@ import (
 
 func init() {
 	ledger.DeployCheck = func(t *ledger.Speculative, deploy *record.Deploy, offers [][]string) (record.Result, *record.Rejection) {
-		return preview.CheckDeploy(t, deploy, offers, nil, nil, new(preview.Tries))
+		return preview.CheckDeploy(t, deploy, preview.Facts{Offers: offers})
 	}
 }

@@ -136,9 +136,12 @@ func shiftsOf(g *graph.Graph, k *judge.Carry) []shift {
 
 // holdsActions reports whether a component is an effect with actions that wait, or that the owner may yet retry.
 func holdsActions(b *judge.Metadata, c int) bool {
-	component, outbox := &b.Graph.Components[c], b.Graph.Nodes[c].Outbox
-	return component.Edge == shape.Effect && outbox != graph.None && (b.Gone(outbox) < b.Flows[outbox].Head ||
-		slices.ContainsFunc(b.Doubts, func(d record.Doubt) bool { return d.Component == component.Name }))
+	outbox := b.Graph.Nodes[c].Outbox
+	return b.Graph.Components[c].Edge == shape.Effect && outbox != graph.None && (b.Gone(outbox) < b.Flows[outbox].Head || hasDoubts(b, c))
+}
+
+func hasDoubts(b *judge.Metadata, c int) bool {
+	return slices.ContainsFunc(b.Doubts, func(d record.Doubt) bool { return d.Component == b.Graph.Components[c].Name })
 }
 
 // keepsActions is holdsActions by new position, for the actions that outlast a deploy.

@@ -14,23 +14,31 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
+// Facts is what the leader knows beyond its ledger.
+type Facts struct {
+	// Offers has those of each member in reach.
+	Offers [][]string
+	Queued Queued
+	// Frontier is what the deploy's last try gave, or nil at its first.
+	Frontier *record.Frontier
+}
+
 // CheckDeploy refuses a deploy that would upset waiting values, or leave a component without a present value, unless that is confirmed.
-// offers has those of each member in reach, and paused lists in order the components that the leader holds.
-func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, offers [][]string, queued Queued, paused []int, tries *Tries) (record.Result, *record.Rejection) {
-	k := carryToCheck(t, deploy, queued)
+func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, facts Facts) (record.Result, *record.Rejection) {
+	k := carryToCheck(t, deploy, facts.Queued)
 	if k == nil {
 		return record.Result{}, nil
 	}
-	changes := queued.note(&t.Metadata, noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers, queued, paused, tries), k)
-	return record.Result{Changes: changes}, judge.Unconfirmed(changes, deploy)
+	result := noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, facts)
+	return result, judge.Unconfirmed(result.Changes, deploy)
 }
 
 // CheckPreview adds to a program's changes what CheckDeploy would ask about.
-func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, offers [][]string, queued Queued, paused []int, tries *Tries) []record.Change {
-	if k := carryToCheck(t, &record.Deploy{Program: program}, queued); k != nil {
-		return queued.note(&t.Metadata, noteUpsets(t, changes, k, offers, queued, paused, tries), k)
+func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, facts Facts) record.Result {
+	if k := carryToCheck(t, &record.Deploy{Program: program}, facts.Queued); k != nil {
+		return noteUpsets(t, changes, k, facts)
 	}
-	return changes
+	return record.Result{Changes: changes}
 }
 
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
@@ -57,12 +65,12 @@ func carryFor(b *judge.Metadata, deploy *record.Deploy) *judge.Carry {
 	return b.CarryTo(g, b.EditOf(deploy.Program))
 }
 
-func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, offers [][]string, queued Queued, paused []int, tries *Tries) []record.Change {
+func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, facts Facts) record.Result {
 	unprimed := t.Saved().Unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
 	plan, unserved := t.ChangeFor(k, nil).Preview()
-	listed := changeList{changes: changes}
-	upset, needs := unfinished(t, k, plan, unprimed, queued, paused, tries), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
+	listed, e := changeList{changes: changes}, findEarlier(&t.Metadata, facts)
+	upset, needs := unfinished(t, k, plan, unprimed, e), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
 	for c := range k.Graph.Components {
 		if len(upset[c]) > 0 {
 			change := listed.of(k.Graph.Components[c].Name)
@@ -70,7 +78,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 			change.Notes = append(change.Notes, "to avoid that, deploy once those have passed")
 		}
 		all := slices.Concat(needs[c], k.Graph.Components[c].Needs)
-		if len(needs[c]) > 0 && !AnyOffers(offers, all) {
+		if len(needs[c]) > 0 && !AnyOffers(facts.Offers, all) {
 			change := listed.of(k.Graph.Components[c].Name)
 			change.Discards = append(change.Discards, "a present value, since no member in reach offers "+strings.Join(all, " and "))
 		}
@@ -82,8 +90,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	noteLeftovers(&t.Metadata, &listed, k)
 	noteReplays(&listed, k)
 	noteTokens(&t.Metadata, &listed, k)
-	tries.end(listed.changes)
-	return listed.changes
+	return record.Result{Changes: facts.Queued.note(&t.Metadata, listed.changes, k), Frontier: &e.Frontier}
 }
 
 // AnyOffers reports whether one of these members' offers meets all the needs.

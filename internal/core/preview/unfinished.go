@@ -14,7 +14,7 @@ import (
 // finish them, or asks. See journal/bugs/deploy-joins-backlog.md.
 
 // unfinished says, by new position, what a deploy would upset if it came now.
-func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.Plan, queued Queued, paused []int, tries *Tries) map[int][]string {
+func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.Plan, e *earlier) map[int][]string {
 	upset := map[int][]string{}
 	note := func(components []int, what string) {
 		for _, c := range components {
@@ -24,7 +24,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	behind := behindAfter(&t.Metadata, k)
 	note(unordered(t, k), "the order of values that wait on paths which meet there")
 	note(rewired(&t.Metadata, k, behind), "the latest value that those which wait for it should be judged by")
-	note(inheriting(t, k, queued, paused, tries), "the meaning of earlier values that are still on their way to it, which it would take as new and judge by what is so now")
+	note(inheriting(e, k), "the meaning of earlier values that are still on their way to it, which it would take as new and judge by what is so now")
 	note(switched(&t.Metadata, k), "its place among the values that wait in front of a join")
 	note(overwritten(t, k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
 	if overqueued := t.Overqueued(k, plan); k.Edit.InTurn {

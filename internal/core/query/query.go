@@ -82,6 +82,8 @@ type Answer struct {
 	Changes     []record.Change           `json:"changes,omitempty"`
 	Versions    []ledger.Version          `json:"versions,omitempty"`
 	Reliance    *Reliance                 `json:"reliance,omitempty"`
+	// Frontier comes with the Changes of a leader.
+	Frontier *record.Frontier `json:"frontier,omitempty" since:"7"`
 	// Program is a shape.Program in JSON, or is empty if it is not kept.
 	Program []byte `json:"program,omitempty"`
 	// Bookmarks is by component name.

@@ -241,6 +241,8 @@ type Result struct {
 	Abandoned []Footprint `json:"abandoned,omitempty"`
 	// Changes answers Deploy, also when it is refused.
 	Changes []Change `json:"changes,omitempty"`
+	// Frontier comes with those if the leader refuses it.
+	Frontier *Frontier `json:"frontier,omitempty" since:"7"`
 	// Inspect is that of a Barrier.
 	Inspect *Inspect `json:"-"`
 	// Showing answers Shown.

@@ -87,7 +87,7 @@ func TestADeployAsksAboutAnActionInDoubtThatARetryWouldRefuse(t *testing.T) {
 func TestADeploySaysThatWaitingActionsStayAsTheyWereMade(t *testing.T) {
 	o := newOwner(t, lampAndValve)
 	o.tellLater("dark", "true")
-	result, _ := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(editedLampAndValve(swapsLamp), false)}, nil, nil, nil, new(preview.Tries))
+	result, _ := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(editedLampAndValve(swapsLamp), false)}, preview.Facts{})
 	if said := fmt.Sprint(result.Changes); strings.Count(said, "keep what the old expressions gave") != 1 {
 		t.Errorf("it says %s", said)
 	}
@@ -129,7 +129,7 @@ func TestABusyEffectThatReadsAVariableCanBeEdited(t *testing.T) {
 	for seq := uint64(1); seq <= 10; seq++ {
 		o.tellLater("dark", "true")
 		o.endAction("valve", seq)
-		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(edited, false)}, nil, nil, nil, new(preview.Tries)); rejection == nil {
+		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(edited, false)}, preview.Facts{}); rejection == nil {
 			return
 		}
 	}
@@ -151,7 +151,7 @@ func (o *owner) act(t *testing.T, effect string) error {
 // confirm deploys a program, and reports whether the deploy asked.
 func (o *owner) confirm(source string) (asked bool) {
 	next := o.checked(source, false)
-	_, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: next}, nil, nil, nil, new(preview.Tries))
+	_, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: next}, preview.Facts{})
 	o.replace(next)
 	return rejection != nil
 }

@@ -16,8 +16,8 @@ func (o *owner) said(source string, back bool) (text string, asks bool) {
 	next := o.checked(source, back)
 	changes, err := preview.Changes(o.saved, next)
 	o.must(err)
-	_, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: next}, nil, nil, nil, new(preview.Tries))
-	return fmt.Sprint(preview.CheckPreview(o.speculative, next, changes, nil, nil, nil, new(preview.Tries))), rejection != nil
+	_, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: next}, preview.Facts{})
+	return fmt.Sprint(preview.CheckPreview(o.speculative, next, changes, preview.Facts{}).Changes), rejection != nil
 }
 
 // See journal/bugs/rollback-repeats-a-retained-press.md.

@@ -14,7 +14,7 @@ import (
 func (o *owner) asks(source, want string, offers ...[]string) {
 	o.Helper()
 	deploy := &record.Deploy{Program: o.checked(source, false)}
-	result, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil, o.paused, new(preview.Tries))
+	result, rejection := preview.CheckDeploy(o.speculative, deploy, preview.Facts{Offers: offers})
 	for _, change := range result.Changes {
 		if len(change.Discards) > 0 {
 			deploy.Discard = append(deploy.Discard, change.Component)
@@ -23,7 +23,7 @@ func (o *owner) asks(source, want string, offers ...[]string) {
 	if got := strings.Join(deploy.Discard, " "); got != want || (rejection == nil) != (want == "") {
 		o.Fatalf("it asks about %q, not %q: %v", got, want, result.Changes)
 	}
-	if _, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil, o.paused, new(preview.Tries)); rejection != nil {
+	if _, rejection := preview.CheckDeploy(o.speculative, deploy, preview.Facts{Offers: offers}); rejection != nil {
 		o.Fatalf("once it is confirmed: %v", rejection)
 	}
 }
@@ -180,7 +180,7 @@ func TestAValueBetweenTwoDeploysIsJudgedByThePresentValueOfTheFirst(t *testing.T
 	o.asks(gate("20")+unrelated, "")
 	former := o.checked(gate("30"), false)
 	former.Edit.InTurn = false
-	if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: former}, nil, nil, nil, new(preview.Tries)); rejection == nil {
+	if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: former}, preview.Facts{}); rejection == nil {
 		t.Error("a deploy in language 4 does not wait")
 	}
 	o.asks(gate("30"), "")
@@ -267,55 +267,6 @@ func TestANewReaderGetsNoValueFromBeforeItsDeploy(t *testing.T) {
 	}
 }
 
-// At a distance, the leader always knows of some timer of a busy block that is due, and not yet that it has fired.
-func TestADeployAsksAboutAnOverdueTimerOnlyIfItsBlockIsStopped(t *testing.T) {
-	t.Parallel()
-	const base = `input "in" { type = int }; delay "slow" {; from = in; for = "1s";}; output "diary" { from = slow };`
-	const more = `output "out" { from = slow }`
-	o := newOwner(t, base)
-	o.tell("in", "1")
-	o.speculative.Time += int64(time.Second + 100*time.Millisecond)
-	if c, _ := o.speculative.Graph.Index("slow"); !o.speculative.IsOverdue(c) {
-		t.Fatal("the timer is not overdue")
-	}
-	o.asks(base+more, "")
-	o.without("slow")
-	o.asks(base+more, "out")
-}
-
-func TestADeployWaitsOnlyForTheValuesFromBeforeItsFirstTry(t *testing.T) {
-	t.Parallel()
-	const base = `input "in" { type = int }; map "far" {; from = in; to = value;}; output "diary" { from = far };`
-	o, tries := newOwner(t, base), new(preview.Tries)
-	deploy := &record.Deploy{Program: o.checked(base+`output "out" { from = far }`, false)}
-	try := func(when string, refused bool) {
-		t.Helper()
-		if _, rejection := preview.CheckDeploy(o.speculative, deploy, nil, nil, o.paused, tries); (rejection != nil) != refused {
-			t.Fatalf("%s: %v", when, rejection)
-		}
-	}
-	arrives := func() {
-		o.now += int64(100 * time.Millisecond)
-		o.tell("in", "1")
-	}
-	passesOn := func() {
-		o.sleep("")
-		o.sleep("far")
-		arrives()
-	}
-	passesOn()
-	try("at first", true)
-	arrives()
-	try("while the first value waits", true)
-	passesOn()
-	try("once only a later one waits", false)
-	try("at the next deploy", true)
-	passesOn()
-	o.now += int64(preview.Finishing)
-	arrives()
-	try("at a deploy after one that gave up", true)
-}
-
 func TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests(t *testing.T) {
 	t.Parallel()
 	const base = `input "in" { type = int }; request "r" {; from = in; url = "http://shop"; emit = request;}; output "diary" { from = r };`
@@ -326,24 +277,6 @@ func TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests(t *testing.T
 	o.asks(base+`output "early" { from = in }`, "")
 	o.endAction("r", 1)
 	o.asks(base+sum, "")
-}
-
-// A request's answer enters later than the first try, though it stems from before.
-func TestADeployCountsLaterValuesIfAnEarlierRequestWasUnanswered(t *testing.T) {
-	t.Parallel()
-	const base = `input "in" { type = int }; input "side" { type = int }; request "r" {; from = in; url = "http://shop"; emit = request;};
-		map "far" {; from = [r, side]; to = value;}; output "diary" { from = far };`
-	o, tries := newOwner(t, base), new(preview.Tries)
-	deploy := &record.Deploy{Program: o.checked(base+`output "out" { from = far }`, false)}
-	o.sleep("far")
-	o.tell("in", "1")
-	_, first := preview.CheckDeploy(o.speculative, deploy, nil, nil, o.paused, tries)
-	o.endAction("r", 1)
-	o.now += int64(100 * time.Millisecond)
-	o.tell("side", "2")
-	if _, second := preview.CheckDeploy(o.speculative, deploy, nil, nil, o.paused, tries); first == nil || second == nil {
-		t.Errorf("the tries gave %v and %v", first, second)
-	}
 }
 
 func TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew(t *testing.T) {

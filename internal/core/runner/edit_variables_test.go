@@ -211,7 +211,7 @@ func TestRandomEditsOfWhatBlocksReadKeepEveryValueInItsPlace(t *testing.T) {
 					o.tellLater(pick("a", "z"), fmt.Sprint(n))
 				case 2:
 					next := fmt.Sprintf(source, idle(), idle())
-					if _, asks := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(next, false)}, nil, nil, nil, new(preview.Tries)); asks == nil {
+					if _, asks := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(next, false)}, preview.Facts{}); asks == nil {
 						o.put(next)
 					}
 				default:

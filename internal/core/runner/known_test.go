@@ -119,7 +119,7 @@ func TestAGateCanBeRewiredOnPathsThatNeverEmpty(t *testing.T) {
 		if o.tell("in", "1"); n < 150 {
 			continue
 		}
-		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(gate("new"), false)}, nil, nil, nil, new(preview.Tries)); rejection == nil {
+		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(gate("new"), false)}, preview.Facts{}); rejection == nil {
 			return
 		}
 	}

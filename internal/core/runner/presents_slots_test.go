@@ -68,7 +68,7 @@ func playSlots(t *testing.T, seed uint64, absences bool) (out, story string) {
 			by = i
 		}
 		extras++
-		if _, refused := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(text(), false)}, nil, nil, nil, new(preview.Tries)); refused != nil {
+		if _, refused := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(text(), false)}, preview.Facts{}); refused != nil {
 			away, story = nil, story+"all return\n"
 			plan()
 		}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -11,6 +12,8 @@ type Caller struct {
 	// Since, unless 0, is a log index that was saved while the client still waited. A command is
 	// Stale if what it replaces has changed after that.
 	Since uint64 `json:"since,omitempty"`
+	// Frontier is that of the last try, in a deploy or dry run that is tried again. A leader that does not know it gave none.
+	Frontier *record.Frontier `json:"frontier,omitempty"`
 	// Gone reports whether the client may have given up. It is called on the loop, and may be nil.
 	Gone func() bool `json:"-"`
 }

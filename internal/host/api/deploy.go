@@ -6,7 +6,6 @@ import (
 	"context"
 	"io"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -193,35 +192,36 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 	return &next, nil
 }
 
-// whenFinished repeats an attempt while it lists such values that are not confirmed, and returns the last.
-func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]record.Change, error)) ([]record.Change, error) {
-	for end := time.Now().Add(preview.Finishing); ; {
+// whenFinished repeats an attempt while the old program may yet finish values that it lists, and returns the last.
+func whenFinished(ctx context.Context, confirmed []string, attempt func(context.Context) (record.Result, error)) ([]record.Change, error) {
+	for tries, asking := (preview.Tries{Confirmed: confirmed}), ctx; ; {
 		began := time.Now()
-		changes, err := attempt()
-		// The pause leaves the leader most of its time, however large the program is.
-		next := time.Now().Add(max(4*time.Since(began), preview.Finishing/100))
-		if next.After(end) || !slices.ContainsFunc(changes, func(c record.Change) bool { return c.Unfinished && !slices.Contains(confirmed, c.Component) }) {
-			return changes, err
+		outcome, err := attempt(asking)
+		pause, again := tries.Again(outcome, time.Since(began))
+		if !again {
+			return outcome.Changes, err
 		}
 		select {
-		case <-time.After(time.Until(next)):
+		case <-time.After(pause):
 		case <-ctx.Done():
-			return changes, err
+			return outcome.Changes, err
 		}
+		caller := *access.CallerOf(ctx)
+		caller.Frontier = tries.Frontier
+		asking = access.WithCaller(ctx, &caller)
 	}
 }
 
 func deployChecked(r *Request, checked *shape.Program, request api.DeployRequest) (*api.Deployment, error) {
 	if request.DryRun {
-		changes, err := whenFinished(r.Context(), nil, func() ([]record.Change, error) {
-			answer, err := access.Ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
-			return answer.Changes, err
+		changes, err := whenFinished(r.Context(), nil, func(ctx context.Context) (record.Result, error) {
+			answer, err := access.Ask(ctx, r.Body, body.Question{Preview: checked, Current: true})
+			return record.Result{Changes: answer.Changes, Frontier: answer.Frontier}, err
 		})
 		return deployment(checked, changes), err
 	}
-	changes, err := whenFinished(r.Context(), request.Discard, func() ([]record.Change, error) {
-		result, err := access.Submit(r.Context(), r.Body, record.Command{Deploy: &record.Deploy{Program: checked, Discard: request.Discard}})
-		return result.Changes, err
+	changes, err := whenFinished(r.Context(), request.Discard, func(ctx context.Context) (record.Result, error) {
+		return access.Submit(ctx, r.Body, record.Command{Deploy: &record.Deploy{Program: checked, Discard: request.Discard}})
 	})
 	report := deployment(checked, changes)
 	if err != nil {
