@@ -23,7 +23,7 @@ type client struct {
 func (c *client) lost() bool { return c.via == nil || c.via.dead }
 
 func (c *client) moveOn() {
-	if c.pinned == nil || c.draining {
+	if c.pinned == nil || c.draining && !c.keepsPins {
 		c.via = c.usefulHost()
 	} else {
 		c.via = c.pinned.process

@@ -21,6 +21,8 @@ type shelf struct {
 	// These are by flow. saved is the head at the checkpoint, which has only what is committed.
 	saved, gone map[uint64]uint64
 	readable    map[uint64][]stretch
+	// owner names the component of each flow.
+	owner map[uint64]string
 }
 
 type stretch struct{ first, last uint64 }
@@ -53,15 +55,27 @@ func (w *world) requireCopies() {
 		}
 		shelves[replicaID] = s
 		for flow := range s.gone {
-			saved[flow], gone[flow] = max(saved[flow], s.saved[flow]), max(gone[flow], s.gone[flow])
+			if !slices.Contains(w.discarded, s.owner[flow]) {
+				saved[flow], gone[flow] = max(saved[flow], s.saved[flow]), max(gone[flow], s.gone[flow])
+			}
 		}
 	}
 	spoilt := func(replicaID uint64) bool {
 		member := w.newest.MemberByReplica(replicaID)
-		return member == nil || w.machine(member.Name).suspect
+		return member == nil || member.Blind || w.machine(member.Name).suspect
 	}
 	for _, flow := range slices.Sorted(maps.Keys(saved)) {
-		for seq := gone[flow] + 1; seq <= saved[flow]; seq++ {
+		// Who has a value changes only where some disk's stretch ends.
+		doubtful := []uint64{gone[flow] + 1}
+		for _, s := range shelves {
+			for _, r := range s.readable[flow] {
+				doubtful = append(doubtful, r.last+1)
+			}
+		}
+		for _, seq := range slices.Sorted(slices.Values(doubtful)) {
+			if seq <= gone[flow] || seq > saved[flow] {
+				continue
+			}
 			if !holders.Majority(func(replicaID uint64) bool { return shelves[replicaID].has(flow, seq) || spoilt(replicaID) }) {
 				w.checker.Report(history.Missing, "value %d of flow %d is saved and waits, but no majority of the holders %v has it", seq, flow, holders.Voters)
 				return
@@ -74,8 +88,23 @@ func (s *shelf) has(flow, seq uint64) bool {
 	return s != nil && slices.ContainsFunc(s.readable[flow], func(r stretch) bool { return r.first <= seq && seq <= r.last })
 }
 
-// shelf reads an image of the drive, and so leaves the run as it was. It is nil for one without a state.
+// shelved is a drive's shelf as of so many syncs.
+type shelved struct {
+	syncs, replicaID uint64
+	*shelf
+}
+
+// shelf is nil for a drive without a state.
 func (d *drive) shelf() (replicaID uint64, s *shelf) {
+	if d.shelved.shelf == nil || d.shelved.syncs != d.syncs {
+		replicaID, s = d.readShelf()
+		d.shelved = shelved{d.syncs, replicaID, s}
+	}
+	return d.shelved.replicaID, d.shelved.shelf
+}
+
+// readShelf reads an image of the drive, and so leaves the run as it was.
+func (d *drive) readShelf() (replicaID uint64, s *shelf) {
 	image := &drive{files: d.image(), world: d.world, trimmed: d.trimmed}
 	replicaID, _ = replica.Stopped(image)
 	salvaged, err := replica.Salvage(*image.storage())
@@ -89,9 +118,12 @@ func (d *drive) shelf() (replicaID uint64, s *shelf) {
 	}))
 	l, err := ledger.Open(snapshot{rows, image}, 0)
 	d.world.must(err)
-	s = &shelf{saved: map[uint64]uint64{}, gone: map[uint64]uint64{}, readable: map[uint64][]stretch{}}
+	s = &shelf{saved: map[uint64]uint64{}, gone: map[uint64]uint64{}, readable: map[uint64][]stretch{}, owner: map[uint64]string{}}
 	for stream, flow := range l.Flows {
 		s.gone[flow.ID], s.readable[flow.ID] = l.Gone(stream), readable(l, stream)
+		if stream != graph.ErrorStream {
+			s.owner[flow.ID] = l.Graph.Components[l.Graph.Streams[stream].Owner].Name
+		}
 	}
 	s.addRelayed(l)
 	for area := range byte(2) {

@@ -54,6 +54,11 @@ type drive struct {
 	// keysRead counts those of the state, each of which takes keyCost, if that is set.
 	keysRead int
 	keyCost  time.Duration
+	// turnRows counts those that scans have read while inTurn, in a world that bounds them.
+	turnRows int
+	inTurn   bool
+	// shelved is what the drive gave when it was last looked at.
+	shelved shelved
 	// uses counts writes and scans of the state, and blocked holds what waits for a stall to end.
 	uses    int
 	blocked []func()
@@ -76,7 +81,7 @@ func (d *drive) erase() {
 
 func (d *drive) load(image files) {
 	image.blobs = copyBlobs(image.blobs)
-	d.files, d.trimmed, d.damaged = image, 0, false
+	d.files, d.trimmed, d.damaged, d.shelved = image, 0, false, shelved{}
 }
 
 // recognise does what a store does with the signs of the machine that opens it.
@@ -219,6 +224,7 @@ func (d *drive) Load() ([]byte, []disk.Extent, error) {
 // Append implements disk.Log.
 func (d *drive) Append(b disk.Batch, done func(error)) {
 	d.world.noteViews(b.Entries)
+	d.world.boundEntries(b.Entries)
 	if len(b.Meta) == 0 {
 		d.world.fail("a batch has no metadata")
 	}
@@ -258,6 +264,7 @@ func (d *drive) Write(changes []disk.Change) error {
 	if d.uses++; !d.fits(bytes) {
 		return errFull
 	}
+	d.boundWrite(changes)
 	d.state = d.state.with(changes)
 	d.syncs++
 	return nil
@@ -308,6 +315,7 @@ func (s snapshot) Scan(lo, hi []byte, visit func(key, value []byte) bool) error 
 		// The slices are valid only during the call, so spoil them for whoever keeps them.
 		key, value := bytes.Clone(row.Key), bytes.Clone(row.Value)
 		s.drive.keysRead++
+		s.drive.scanRow()
 		more := visit(key, value)
 		clear(key)
 		clear(value)

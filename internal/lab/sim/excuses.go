@@ -6,6 +6,7 @@ type excuse string
 const (
 	noExcuse     excuse = ""
 	fullDisks    excuse = "a majority of holders whose disks work"
+	atItsLimit   excuse = "A full Body stays full, and says so"
 	disputed     excuse = "the Body stands still until the owner chooses a side"
 	narrowLinks  excuse = "Values of 4 KiB are three times what links of 2 Mbit/s carry"
 	strained     excuse = "New values wait behind a backlog, on hosts that are short of time"

@@ -59,6 +59,7 @@ var settings = map[string]func(*world){
 	darkStory:                 func(w *world) { w.onDisplays, w.shared = true, w.oneIn(2) },
 	neededStory:               (*world).prepareNeededReturns,
 	neededOfFiveStory:         (*world).prepareNeededReturns,
+	mixtureStory:              (*world).prepareMixture,
 	"overload-2":              (*world).crowdSlowHosts,
 	"overload-10":             (*world).crowdSlowHosts,
 	"strained-hosts":          (*world).crowdSlowHosts,
@@ -117,6 +118,12 @@ type rigours struct {
 	largeState bool
 	// remarks are added to each revision of the program, to make it large.
 	remarks string
+	// boundedComponents, unless 0, is the size of program for which the bounds on work are checked.
+	boundedComponents int
+	// discarded names the outputs that the owner has removed with their values.
+	discarded []string
+	// keepsPins has clients stay with their machines while nothing is sent, since faults are still in force.
+	keepsPins bool
 	// order, unless nil, has the program and the clients, in place of a workload.
 	order *ordering
 }

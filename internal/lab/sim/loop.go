@@ -108,6 +108,7 @@ func (p *process) turn() time.Duration {
 	}
 	l.events, l.spent = l.scheduler.Take(&p.task, l.events), turnCost
 	keys := p.drive.keysRead
+	p.drive.inTurn = true
 	for _, e := range l.events {
 		switch l.spent += eventCost + byteCost*time.Duration(len(e.Message)); {
 		case p.dead:
@@ -123,6 +124,7 @@ func (p *process) turn() time.Duration {
 		l.scheduler.WakeAt(&p.task, uptime+p.now+min(due-p.Now(), time.Hour))
 	}
 	p.watch(l.spent, p.drive.keysRead-keys)
+	p.drive.inTurn, p.drive.turnRows = false, 0
 	return l.spent * time.Duration(l.owner.slowness)
 }
 
@@ -154,5 +156,5 @@ func (p *process) Called(times int) { p.hostLoop().spent += callCost * time.Dura
 // Turn implements body.Env.
 func (p *process) Turn() (spent, slice time.Duration) {
 	l := p.hostLoop()
-	return l.spent * time.Duration(l.owner.slowness), l.scheduler.Slice()
+	return l.spent*time.Duration(l.owner.slowness) + time.Duration(p.drive.turnRows)*rowTime, l.scheduler.Slice()
 }

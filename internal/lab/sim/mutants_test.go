@@ -83,6 +83,25 @@ var mutants = []struct {
 	{"a thin snapshot takes from a holder what it had", neededStory, []edit{{"replica/thin.go", "o.kept = own.heads", "_ = o.kept"}}},
 	{"a holder without its segments counts as a copy", neededStory, []edit{{"custody/custody.go",
 		"c.member.Replica != nil && c.member.Replica.LacksSegments()", "false"}}},
+	{"an expiry reads each output's backlog", mixtureStory, []edit{
+		{"ledger/expiry.go", "if probes == 1 {", "if probes = 0; false {"},
+		{"ledger/expiry.go", "_, known := found[s]; !known", "true"},
+	}},
+	{"forwarded values are stored for each output", mixtureStory, []edit{{"ledger/loans.go", "to.Loans = append(to.Loans, n)", `
+		for _, chunk := range from.recent.from(max(from.Stored, after) + 1) {
+			n.End -= int64(chunk.Size())
+			l.fileIn(outbox, n.relabel(chunk.From(after+1)))
+		}
+		if n.Through = n.After + max(from.Stored, after) - after; n.Through > n.After {
+			to.Loans = append(to.Loans, n)
+		}`}}},
+	{"each loan counts in full", mixtureStory, []edit{{"ledger/loans.go", "all[0].Folder == first.Folder && all[0].floor < last;", "all[0].loan == first.loan;"}}},
+	{"applying a deploy reads its queues", mixtureStory, []edit{{"ledger/handover_keys.go", "if len(k.Queued) == 0 {", "if true {"}}},
+	{"a blind holder is seated beside a thin copy", mixtureStory, []edit{
+		{"holders/handover.go", "!r.fetchesBesideBlind(holders) && ", ""},
+		{"holders/handover.go", " || standing == nil || !standing.hasLog", " || false && standing == nil"},
+	}},
+	{"a fetch goes into the headroom", mixtureStory, []edit{{"replica/segments.go", "r.room.short() && !credit.Fits(all, r.room.free) || ", "all < 0 || "}}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},
 	{"a runner keeps state that was never saved", "", []edit{{"runner/estate.go", " || left.version != u.version", ""}}},
 	{"no view goes with the entries", "image-from-before-a-blind-swap", []edit{
@@ -138,7 +157,7 @@ func writeFile(t *testing.T, path, text string) {
 // A mutant counts as caught only for breaking a promise of safety, not for crashing or stalling.
 var safetyRules = []history.Rule{
 	history.Missing, history.Repeated, history.Phantom, history.WrongResult, history.Inconsistent, history.Sequence,
-	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory,
+	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory, "unbounded",
 }
 
 var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)

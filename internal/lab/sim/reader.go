@@ -34,7 +34,10 @@ type follower struct {
 
 // startReader becomes an output's reader, and resumes exactly after any failure.
 func (w *world) startReader(output string, take func(uint64, record.Chunk, component.Value)) {
-	of := w.instance(output).Outbox
+	w.startReaderOf(output, w.instance(output).Outbox, take)
+}
+
+func (w *world) startReaderOf(output string, of *component.Type, take func(uint64, record.Chunk, component.Value)) *follower {
 	f := &follower{client: client{world: w}, of: of, take: take}
 	f.request = body.Follow{Component: output, Outbox: true, Reader: w.random.Uint64() | 1, Next: 1, Type: of.String()}
 	w.readers = append(w.readers, f)
@@ -43,6 +46,7 @@ func (w *world) startReader(output string, take func(uint64, record.Chunk, compo
 		w.every(200*ms, f.tick)
 		w.every(pick(&w.timeline, time.Second, 4*time.Second), f.acknowledge)
 	})
+	return f
 }
 
 func (w *world) readOutput(output string) {
