@@ -298,7 +298,7 @@ func (f *fan) behind(answer body.Answer) string {
 			f.checker.Report(history.Missing, "%s has numbered %d values of %d", r.name, flow.Out, total)
 		case r.keepCount == 0 && r.keepFor == 0 && r.reader == nil && flow.Unacknowledged != total:
 			f.checker.Report(history.Missing, "%s keeps %d values of %d", r.name, flow.Unacknowledged, total)
-		case r.reader != nil && r.last < total && !(r.keepFor > 0 && f.mayDrop(r, total)):
+		case r.reader != nil && r.last < total && (r.keepFor == 0 || !f.mayDrop(r, total)):
 			return fmt.Sprintf("the reader of %s has %d values of %d", r.name, r.last, total)
 		}
 	}
