@@ -157,7 +157,7 @@ func (m *machine) start() {
 		return
 	}
 	m.sound = append(m.sound, p.member.Self().Boot)
-	p.edges = edge.New(edge.Config{Member: p.member, Env: p, Devices: devices{p}, Lasting: lasting{devices{p}}, Unable: func(reasons map[string]string) {
+	p.edges = edge.New(edge.Config{Member: p.member, Env: p, Resources: p.resources(), Devices: devices{p}, Lasting: lasting{devices{p}}, Unable: func(reasons map[string]string) {
 		p.condition.Unable = reasons
 		p.member.SetCondition(p.condition)
 	}})

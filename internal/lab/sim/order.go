@@ -20,6 +20,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/edge"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/order"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -38,8 +39,13 @@ func runOrder(config Config) Result {
 	o := &ordering{entries: map[logPosition]loggedEntry{}, delivered: map[string]map[uint64]int64{}}
 	o.Sent, o.Steps, o.Lasting, config.MQTT = map[string][]int64{}, order.Steps{}, map[order.Pause]bool{}, false
 	o.Returns = map[order.Return]bool{}
-	if o.draw = order.Draw; config.Story == SharedStory {
-		o.draw = order.DrawShared
+	switch config.Story {
+	case SharedStory:
+		o.tell = func() { o.tellOf(order.DrawShared) }
+	case EditStory:
+		o.tell = (&editing{ordering: o}).tell
+	default:
+		o.tell = func() { o.tellOf(order.Draw) }
 	}
 	result := runStory(config, func(w *world) story {
 		o.world, w.order = w, o
@@ -54,12 +60,14 @@ func runOrder(config Config) Result {
 // ordering is such a run.
 type ordering struct {
 	*world
-	draw    func(*rand.Rand, *component.Registry) (*order.Program, error)
+	tell    func()
 	program *order.Program
 	// text is the program as it began, and deployed as it is now, or will be once deploying is over.
 	text      string
 	deployed  *shape.Program
 	deploying bool
+	// resources is nil unless the program has devices to reach.
+	resources edge.Resources
 	// limit is the one that the Body is to have.
 	limit int64
 	order.Run
@@ -81,14 +89,27 @@ type loggedEntry struct {
 	before uint64
 }
 
-func (o *ordering) tell() {
-	w := o.world
-	w.tuning.PieceBytes = pick(&w.timeline, 0, 64)
-	w.kinds = kinds.Builtin()
-	w.must(w.kinds.Add(o.slowKind(), o.sinkKind()))
+func (o *ordering) tellOf(draw func(*rand.Rand, *component.Registry) (*order.Program, error)) {
+	o.gatherKinds(sink{o})
 	var err error
-	o.program, err = o.draw(w.random, w.kinds)
-	w.must(err)
+	o.program, err = draw(o.random, o.kinds)
+	o.must(err)
+	o.begin()
+	o.every(pick(&o.timeline, 150*ms, 500*ms, 1500*ms), o.sendSome)
+	o.misbehave()
+	o.comeToRest()
+	o.judge()
+}
+
+func (o *ordering) gatherKinds(sink component.Effect) {
+	o.tuning.PieceBytes = pick(&o.timeline, 0, 64)
+	o.kinds = kinds.Builtin()
+	o.must(o.kinds.Add(o.slowKind(), sinkKind(sink)))
+}
+
+// begin founds a Body with the program, and starts its clients.
+func (o *ordering) begin() {
+	w := o.world
 	for _, name := range slices.Concat(o.program.Outputs, o.program.Sinks) {
 		o.delivered[name] = map[uint64]int64{}
 	}
@@ -96,6 +117,7 @@ func (o *ordering) tell() {
 	w.trace("the program", "is\n"+o.text)
 	w.first = o.compile()
 	o.Program, o.deployed, o.Kinds = w.first, w.first, w.kinds
+	var err error
 	w.workload, err = workload.Generate(workload.Reference, 0, 4) // It is never deployed, so the checker judges only the members.
 	w.must(err)
 	w.checker = history.New(w.workload)
@@ -103,9 +125,6 @@ func (o *ordering) tell() {
 	w.every(400*ms, w.survey)
 	w.build(o.drawOffers())
 	o.startClients()
-	o.misbehave()
-	o.comeToRest()
-	o.judge()
 }
 
 func (o *ordering) compile() *shape.Program {
@@ -142,9 +161,9 @@ func (o *ordering) slowKind() component.Kind {
 	}}
 }
 
-func (o *ordering) sinkKind() component.Kind {
+func sinkKind(sink component.Effect) component.Kind {
 	return component.Kind{Name: "sink", Standard: true, Build: func(b component.Builder) component.Processor {
-		b.Effect(sink{o}, component.EffectSpec{Actions: b.From(), Repeatable: true})
+		b.Effect(sink, component.EffectSpec{Actions: b.From(), Repeatable: true})
 		return component.Relay{}
 	}}
 }
@@ -225,7 +244,6 @@ func (o *ordering) startClients() {
 		o.startReader(name, func(seq uint64, _ record.Chunk, v component.Value) { o.deliver(name, seq, v) })
 	}
 	o.await("the senders to open", settleLimit, func() bool { return len(o.inputs) == len(o.program.Inputs) })
-	o.every(pick(&o.timeline, 150*ms, 500*ms, 1500*ms), o.sendSome)
 }
 
 // sendSome often sends to several inputs at once, which gives them one time.
@@ -274,7 +292,7 @@ func (o *ordering) comeToRest() {
 		o.wait(700 * ms)
 		traffic := o.ask(body.Question{Traffic: true}).Traffic
 		for c, ticks := range o.ticking() {
-			if flow := traffic[o.first.Components[c].Name]; flow.Waiting > 0 || flow.Unacknowledged > 0 && o.first.Components[c].Edge == shape.Effect || flow.Timers > 0 && !ticks {
+			if flow := traffic[o.deployed.Components[c].Name]; flow.Waiting > 0 || flow.Unacknowledged > 0 && o.deployed.Components[c].Edge == shape.Effect || flow.Timers > 0 && !ticks {
 				quiet = -1
 			}
 		}
@@ -286,7 +304,7 @@ func (o *ordering) comeToRest() {
 
 // ticking marks the components whose timers an interval can keep setting.
 func (o *ordering) ticking() (marked []bool) {
-	g, err := graph.Decode(graph.EncodeProgram(o.first))
+	g, err := graph.Decode(graph.EncodeProgram(o.deployed))
 	o.must(err)
 	for _, c := range g.Components {
 		marked = append(marked, c.Kind == "interval")
@@ -295,10 +313,11 @@ func (o *ordering) ticking() (marked []bool) {
 	return marked
 }
 
-// judge gives the judge the leader's log, once that is all saved.
-func (o *ordering) judge() {
+// savedLog returns the Body's first state and the leader's log, last entry first, once that is all saved.
+func (o *ordering) savedLog() (*ledger.Ledger, []logPosition) {
+	input := slices.IndexFunc(o.deployed.Components, func(c shape.Component) bool { return c.Kind == "input" })
 	o.chores++
-	o.command(record.Command{OpenSender: &record.OpenSender{Input: o.program.Inputs[0], Nonce: 1}}, func(record.Result) { o.chores-- })
+	o.command(record.Command{OpenSender: &record.OpenSender{Input: o.deployed.Components[input].Name, Nonce: 1}}, func(record.Result) { o.chores-- })
 	o.await("a last entry", settleLimit, func() bool { return o.chores == 0 })
 	kept := o.leader().drive.entries
 	last := logPosition{kept[len(kept)-1].Index, kept[len(kept)-1].Term}
@@ -317,6 +336,11 @@ func (o *ordering) judge() {
 	}
 	founded, err := ledger.Open(snapshot{o.founded, new(drive)}, 0)
 	o.must(err)
+	return founded, log
+}
+
+func (o *ordering) judge() {
+	founded, log := o.savedLog()
 	o.judging, o.Trace = true, func(what ...any) { o.trace("the judge", what...) }
 	judge, err := order.NewJudge(o.Run, founded)
 	o.must(err)

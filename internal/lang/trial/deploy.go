@@ -64,9 +64,9 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 	for _, on := range watched {
 		m.seen[on] = nil
 	}
-	edit, err := program.Deployed{Components: old.program.Components, Instances: old.instances}.Edit(p, m.kinds, false)
-	if err == nil {
-		err = m.load()
+	edit, err := p.Edit, m.load()
+	if edit == nil && err == nil {
+		edit, err = program.Deployed{Components: old.program.Components, Instances: old.instances}.Edit(p, m.kinds, false)
 	}
 	if err != nil {
 		return err

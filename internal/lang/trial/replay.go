@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
-// The simulator holds a Body against a case's machine, in two ways. See journal/one-test.md.
+// The simulator holds a Body against a case's machine, in three ways. See journal/one-test.md.
 
 // Sent is a value that a Body has saved for one of its inputs.
 type Sent struct {
@@ -24,30 +25,71 @@ type Sent struct {
 
 // Play is a case that sends these values and then waits. It returns what each component has put in its outbox.
 func Play(p *shape.Program, kinds *component.Registry, start, end time.Time, sent []Sent) (map[int][]component.Value, error) {
-	var outboxes []stream
-	for c := range p.Components {
-		outboxes = append(outboxes, stream{Component: c, Port: outbox})
-	}
-	m := newMachine(&shape.Program{}, kinds, start)
-	defer m.endStays()
-	if err := m.deploy(p, nil, outboxes); err != nil {
+	c := NewCase(kinds, start)
+	defer c.machine.endStays()
+	if err := c.Deploy(p); err != nil {
 		return nil, err
 	}
 	for _, s := range sent {
-		if err := m.advance(s.At); err != nil {
-			return nil, err
-		}
-		if err := m.send(s.Component, s.Value); err != nil {
+		if err := cmp.Or(c.Advance(s.At), c.Send(s.Component, s.Value)); err != nil {
 			return nil, err
 		}
 	}
-	err := m.advance(end)
+	err := c.Advance(end)
 	handed := map[int][]component.Value{}
-	for on, values := range m.seen {
-		handed[on.Component] = values
+	for i := range p.Components {
+		handed[i] = c.Take(i)
 	}
 	return handed, err
 }
+
+// Case is one whose caller makes each step.
+type Case struct{ machine *machine }
+
+// NewCase has no program yet.
+func NewCase(kinds *component.Registry, start time.Time) *Case {
+	return &Case{newMachine(&shape.Program{}, kinds, start)}
+}
+
+// Deploy goes by the program's Edit, if it has one, and discards whatever that does not keep.
+func (c *Case) Deploy(p *shape.Program) error {
+	var discard []string
+	for _, old := range c.machine.program.Components {
+		discard = append(discard, old.Name)
+	}
+	var outboxes []stream
+	for i := range p.Components {
+		outboxes = append(outboxes, stream{Component: i, Port: outbox})
+	}
+	return c.machine.deploy(p, discard, outboxes)
+}
+
+// Send puts a value in a component's inbox.
+func (c *Case) Send(to int, v component.Value) error { return c.machine.send(to, v) }
+
+// Advance runs all that happens up to and including a time.
+func (c *Case) Advance(until time.Time) error { return c.machine.advance(until) }
+
+// Due returns when the first timer is, if there is any.
+func (c *Case) Due() (first time.Time, any bool) {
+	for _, t := range c.machine.timers {
+		if !any || t.due.Before(first) {
+			first, any = t.due, true
+		}
+	}
+	return first, any
+}
+
+// Take returns what a component has put in its outbox since the last call or deploy.
+func (c *Case) Take(from int) []component.Value {
+	on := stream{Component: from, Port: outbox}
+	handed := c.machine.seen[on]
+	c.machine.seen[on] = nil
+	return handed
+}
+
+// Instance returns a component as it was built.
+func (c *Case) Instance(of int) *component.Instance { return &c.machine.instances[of] }
 
 // Replay is a case's machine whose caller chooses each call, and whose clock can be corrected.
 type Replay struct {
