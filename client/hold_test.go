@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -111,6 +112,26 @@ func (h *actor) rest(id uint64, rest time.Duration) {
 	h.receipt(id, service.Receipt{Credit: credit.Exactly(1 << 20)})
 }
 
+// One late answer may be a burst that is over, so it costs no value. See journal/stricter-checks.md.
+func TestAFirstRestSpacesTheWavesButLeavesNoValueOut(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		sender, began := h.sender(SenderOptions{RefuseWhenFull: true}, record.Sender{ID: 7}), time.Now()
+		sender.Send(1)
+		h.rest(h.expectBatch(7, 1, 1, false), 750*time.Millisecond)
+		sender.expect("1 saved")
+		for range 2 {
+			sender.Send(2)
+			time.Sleep(200 * time.Millisecond)
+			h.expectNothing()
+		}
+		h.expectBatch(7, 2, 2, false)
+		if took := time.Since(began); took < timing.FreshTime || took > timing.FreshTime+50*time.Millisecond {
+			s.Errorf("the next wave left after %v", took)
+		}
+	})
+}
+
 func TestAfterARestOnlyASenderThatWaitsSendsItsOldValues(t *testing.T) {
 	for _, refuses := range []bool{false, true} {
 		play(t, func(s *stage) {
@@ -132,7 +153,7 @@ func TestAfterARestOnlyASenderThatWaitsSendsItsOldValues(t *testing.T) {
 			} else {
 				h.expectBatch(7, 2, 3, false)
 			}
-			if took := time.Since(began); took < 749*time.Millisecond || took > 800*time.Millisecond {
+			if took := time.Since(began); took < 750*time.Millisecond || took > 800*time.Millisecond {
 				s.Errorf("the next wave left after %v", took)
 			}
 			if time.Sleep(tick); refuses {

@@ -17,8 +17,8 @@ func (c *Client) keepHouse() {
 		case <-c.roused:
 			timer.Reset(tick)
 		case <-timer.C:
-			if c.housekeep(true) {
-				timer.Reset(tick)
+			if again, next := c.housekeep(true); again {
+				timer.Reset(next)
 			}
 		case <-c.chores:
 			c.housekeep(false)
@@ -36,9 +36,9 @@ func (c *Client) rouse() {
 	}
 }
 
-// housekeep tends every stream, and reports whether any needs another tick.
-func (c *Client) housekeep(ticked bool) (again bool) {
-	now := time.Now()
+// housekeep tends every stream, and reports whether any needs another tick, and how soon.
+func (c *Client) housekeep(ticked bool) (again bool, next time.Duration) {
+	now, next := time.Now(), tick
 	c.mu.Lock()
 	c.queueing.Fetch()
 	c.receiving.Fetch()
@@ -51,8 +51,11 @@ func (c *Client) housekeep(ticked bool) (again bool) {
 	}
 	if l := c.link; l.usable() {
 		if c.acks.send(l); len(c.due)+l.out.Len() > 0 {
-			// While waves leave, what a tick finds can go with the next. If none comes, a later tick sends it.
-			if again = true; !l.holding && c.now() >= l.wavesUntil {
+			// While waves leave, what a tick finds can go with the next. If none comes, a tick at their end sends it.
+			again = true
+			if left := l.wavesUntil - c.now(); left > 0 {
+				next = min(next, left)
+			} else if !l.holding {
 				l.nudge()
 			}
 		}
@@ -66,5 +69,5 @@ func (c *Client) housekeep(ticked bool) (again bool) {
 	for _, s := range senders {
 		s.announce()
 	}
-	return again
+	return again, next
 }

@@ -44,7 +44,7 @@ func TestAnAcknowledgementGoesWithTheNextWave(t *testing.T) {
 func TestAnAcknowledgementGoesAloneOnceWavesHaveStopped(t *testing.T) {
 	afterAWave(t, func(h *actor, _ watchedSender) {
 		began := time.Now()
-		if h.expect(protocol.KindAcks); time.Since(began) > 3*tick {
+		if h.expect(protocol.KindAcks); time.Since(began) > 2*tick {
 			h.Errorf("it came after %v", time.Since(began))
 		}
 	})

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"math"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -51,7 +52,7 @@ func (p *Pacing) Answered(saved bool, rest, now time.Duration) {
 		// All clients meet a burst together, and would leave the hosts idle if each made up for it at once.
 		// So only a wave that was very late lengthens the period by more than half, or has the very next leave values out.
 		steepest := max(1.5, float64(now-p.leftAt)/float64(2*timing.QueueTime))
-		p.period = min(max(p.period, asked), longestPeriod, time.Duration(steepest*float64(max(p.before, timing.FreshTime*2/3))))
+		p.period = min(max(p.period, asked), longestPeriod, time.Duration(math.Round(steepest*max(float64(p.before), float64(timing.FreshTime)/1.5))))
 	}
 }
 
