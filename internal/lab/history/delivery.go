@@ -178,6 +178,10 @@ func (c *Checker) replay(l *lane, run, want []workload.Value) {
 		}
 		p := c.ports[stage.Component]
 		for i := range want {
+			if stage.Skimmed {
+				c.witnessSkimmed(p, &want[i], places{taken: before + uint64(i) + 1}, l.output.name)
+				continue
+			}
 			mark := fingerprint(&want[i])
 			c.witness(p, before+uint64(i)+1, mark, l.output.name)
 			if digest, shared := p.digests[stage]; shared {

@@ -16,6 +16,8 @@ type port struct {
 	recent []sighting // by sequence number, modulo portWindow
 	// digests sums up all that each output implies about the port, for readers that are further apart.
 	digests map[*workload.Stage]uint64
+	// skimmed is nil unless outputs may take its values in another order than taps see them.
+	skimmed *skimmedPort
 }
 
 type sighting struct{ seq, mark uint64 }
@@ -52,6 +54,9 @@ func (c *Checker) shareCommonPorts() {
 func (c *Checker) port(at int) *port {
 	if c.anyPorts = true; c.ports[at] == nil {
 		c.ports[at] = &port{name: c.program.Components[at].Name, digests: map[*workload.Stage]uint64{}}
+		if c.isSkimmed(at) {
+			c.ports[at].skimmed = &skimmedPort{matched: map[int]places{}}
+		}
 	}
 	return c.ports[at]
 }
@@ -129,5 +134,7 @@ func (t *Tap) Saw(d Delivery) {
 		return
 	}
 	c.senders[v.Sender].learn(v.N, arrived, "a tap")
-	c.witness(t.port, d.Seq, fingerprint(v), "a tap")
+	if c.witness(t.port, d.Seq, fingerprint(v), "a tap"); t.port.skimmed != nil {
+		c.witnessSkimmed(t.port, v, places{tapped: d.Seq}, "a tap")
+	}
 }

@@ -49,13 +49,13 @@ func stoppedRoutes(routes []*workload.Route, unplaceable func(*workload.Stage) b
 
 func anyConnection([]*workload.Stage, *workload.Route) bool { return true }
 
-// StoppedRoutes is stoppedRoutes by the rules of order. One input waits behind another's values only if both have passed one fold,
-// whose results must keep their order, and no join on the way has given up the order for which those values wait.
+// StoppedRoutes is stoppedRoutes by the rules of order. One input waits behind another's values only if both have passed one component
+// with state or with several readers, whose results must keep their order, and no join on the way has given up the order for which those values wait.
 func StoppedRoutes(p *workload.Program, routes []*workload.Route, unplaceable func(*workload.Stage) bool) map[*workload.Route]bool {
 	return stoppedRoutes(routes, unplaceable, func(passed []*workload.Stage, r *workload.Route) bool {
 		return !slices.ContainsFunc(passed, func(s *workload.Stage) bool { return p.LetsPass(s.Component) }) &&
 			slices.ContainsFunc(passed, func(s *workload.Stage) bool {
-				return p.Components[s.Component].Kind == workload.Fold && slices.Contains(r.Stages, s)
+				return p.FixesOrder(s.Component) && slices.Contains(r.Stages, s)
 			})
 	})
 }

@@ -33,11 +33,13 @@ func (p *Program) findPassing() {
 		p.passing = append(p.passing, p.Components[c].Name)
 	}
 	inputs := make([]big.Int, len(shapes))
+	p.readers = make([]int, len(shapes))
 	for c, bypass := range shape.Bypasses(shapes) {
 		meets := false
 		for _, from := range p.Components[c].From {
 			meets = meets || new(big.Int).And(&inputs[c], &inputs[from]).Sign() != 0
 			inputs[c].Or(&inputs[c], &inputs[from])
+			p.readers[from]++
 		}
 		if p.Components[c].Kind == Input {
 			inputs[c].SetBit(&inputs[c], c, 1)
@@ -49,7 +51,10 @@ func (p *Program) findPassing() {
 // LetsPass reports whether the component at this position is a join that says so.
 func (p *Program) LetsPass(c int) bool { return slices.Contains(p.passing, p.Components[c].Name) }
 
-// mayBeSkimmed reports whether a later meeting may take one source's values of a component from behind another's, if no fold comes between.
-func (p *Program) mayBeSkimmed(c int) bool {
-	return p.mixed != nil && p.mixed[c] && p.Components[c].Kind != Fold
+// FixesOrder reports whether the order in which a component emits must hold from there on, since it has state or several readers.
+func (p *Program) FixesOrder(c int) bool {
+	return p.Components[c].Kind == Fold || p.readers != nil && p.readers[c] > 1
 }
+
+// mayBeSkimmed reports whether a later meeting may take one source's values of a component from behind another's, if nothing between fixes their order.
+func (p *Program) mayBeSkimmed(c int) bool { return p.mixed != nil && p.mixed[c] && !p.FixesOrder(c) }

@@ -27,11 +27,11 @@ type Route struct {
 type Stage struct {
 	// Component is the position in Program.Components.
 	Component int
-	// Whole is set if everything that the component emits reaches the output this way, and in its order.
-	// Count is then the sequence number of the last value that it emitted.
-	Whole bool
-	maps  bool
-	Count uint64
+	// Whole is set if everything that the component emits reaches the output this way. Count is then the sequence number of the
+	// last value that it emitted, unless it is Skimmed: its one reader leads to a meeting that may take one input's values ahead of another's.
+	Whole, Skimmed bool
+	maps           bool
+	Count          uint64
 
 	// A replay reads only its stages, which are small and lie together: it starts with cold caches.
 	salt, mark int32
@@ -54,14 +54,14 @@ func (p *Program) Oracle(output int) *Oracle {
 	return o
 }
 
-// unfold adds the routes through a component. beforeMeeting is set if only components without state lead from it to a meeting.
+// unfold adds the routes through a component. beforeMeeting is set if only components that fix no order lead from it to a meeting.
 func (o *Oracle) unfold(p *Program, at int, after []*Stage, whole, beforeMeeting bool) {
 	c, skimmed := &p.Components[at], beforeMeeting && p.mayBeSkimmed(at)
 	if len(o.room) == 0 {
 		o.room = make([]Stage, 8)
 	}
 	stage := &o.room[0]
-	o.room, *stage = o.room[1:], Stage{Component: at, Whole: whole && !skimmed, maps: c.Kind == Map, salt: int32(c.salt), mark: int32(c.mark)}
+	o.room, *stage = o.room[1:], Stage{Component: at, Whole: whole, Skimmed: skimmed, maps: c.Kind == Map, salt: int32(c.salt), mark: int32(c.mark)}
 	if c.Kind == Fold {
 		if !whole {
 			panic(fmt.Sprintf("workload: a filter hides the order in which values passed %s", c.Name))

@@ -68,6 +68,8 @@ type Program struct {
 	// mixed, unless nil, marks the joins at which one source may pass another whose paths meet further on, and all behind them.
 	// meets marks the components where paths of one input meet.
 	mixed, meets []bool
+	// readers, unless nil, counts those of each component.
+	readers []int
 }
 
 // Enlarged returns the same program, with a pad of so many bytes, at most 2 MiB, in one value out
