@@ -91,7 +91,7 @@ func (j *Judge) isAheadOfTurn(v *value, turn *lead) bool {
 
 // maySkip reports whether the manual's table lets a timer go on while something is stuck at a stopped component in front of it.
 func (j *Judge) maySkip(timer *call, stopped int) bool {
-	p, at := j.parts[timer.component], j.parts[stopped]
+	at := j.parts[stopped]
 	switch {
 	case j.passesPause(timer, stopped):
 		return true
@@ -100,7 +100,7 @@ func (j *Judge) maySkip(timer *call, stopped int) bool {
 	case j.graph.Components[stopped].Edge == shape.Input && slices.Contains(timer.away, stopped) && j.passesInputs(timer.component):
 		return true
 	}
-	return !p.judged && len(p.sources) > 1
+	return j.servesOthers(timer, stopped)
 }
 
 // passesPause reports whether a pause is lasting, and a timer one that may then make room: a plain delay's, which no value can cancel.

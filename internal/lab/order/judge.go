@@ -72,6 +72,8 @@ type Judge struct {
 	plan     *view.Plan
 	clock    *view.Clock
 	versions map[view.Host][2]uint64
+	// isPlan is set while the record is one that starts runners.
+	isPlan bool
 	// runnersOf has those of each epoch so far.
 	runnersOf map[uint64]uint64
 	// everStopped and everAway gather those of all calls.
@@ -117,7 +119,8 @@ func (j *Judge) Apply(term uint64, data []byte) error {
 // follow catches up with one record.
 func (j *Judge) follow() {
 	j.followTime()
-	if plan := &j.log.View.Plan; plan.RunnersEpoch() != j.runners {
+	plan := &j.log.View.Plan
+	if j.isPlan = plan.RunnersEpoch() != j.runners; j.isPlan {
 		j.runners, j.plan, j.clock, j.versions = plan.RunnersEpoch(), plan, new(j.log.View.Clock), nil
 		j.replay.Plan(j.runners, *j.clock)
 		j.Trace("plan", j.runners, plan.Cause, "places", plan.Placement, "at", moment(j.log.Time), fmt.Sprintf("%+v", plan.Retiming))

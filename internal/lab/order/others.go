@@ -43,7 +43,7 @@ func (in *inlet) passOver(through uint64) uint64 {
 }
 
 // checkSkim lets a value pass others on its connection only while something in front is stopped, and only if they
-// have no source and no state in common. Nothing may compare them, there or further on.
+// have no source and no state in common, and no other reader sees their order. Nothing may compare them, there or further on.
 func (j *Judge) checkSkim(told runner.Testimony, v *value, passed []*value) {
 	c, p := told.Component, j.parts[told.Component]
 	p.free = true
@@ -61,11 +61,23 @@ func (j *Judge) checkSkim(told runner.Testimony, v *value, passed []*value) {
 		}
 		for _, made := range j.carriers(j.ancestry(v.from)) {
 			isThere := func(another *call) bool { return another.component == made.component }
-			if described := &j.graph.Components[made.component]; (described.State != "" || !described.Plain) && slices.ContainsFunc(j.carriers(j.ancestry(other.from)), isThere) {
+			described := &j.graph.Components[made.component]
+			if (described.State != "" || !described.Plain || j.countReaders(made.component) > 1) && slices.ContainsFunc(j.carriers(j.ancestry(other.from)), isThere) {
 				j.failf(c, "takes a value from behind another, though both have passed %s", j.name(made.component))
 			}
 		}
 	}
+}
+
+func (j *Judge) countReaders(c int) (count int) {
+	for _, reader := range j.graph.Components {
+		for _, link := range reader.From {
+			if link.Component == c {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // wentOnForOthers reports whether a value has not waited for a stuck one, since a source that was not stopped shares its connection.

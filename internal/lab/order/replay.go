@@ -46,7 +46,8 @@ type call struct {
 	shares bool
 	rings  bool
 	// overtaken is set if a call that belongs after it went first, and passed if a join that says "pass" let that one by.
-	overtaken, passed bool
+	// split is set if an older value went between it and an earlier call of its turn.
+	overtaken, passed, split bool
 	// clock is the Body's, as it was then.
 	clock *view.Clock
 	// ahead is set if it stems from a timer that did not wait.
@@ -121,7 +122,10 @@ func (j *Judge) findUntold(calls []runner.Testimony) {
 func (j *Judge) runFollowers() {
 	for c, p := range j.parts {
 		for p.untold && len(p.inlets[0].waiting) > 0 && p.inlets[0].taken < j.log.Cursors[j.graph.Nodes[c].In] && j.failure == nil {
-			j.take(runner.Testimony{Component: c, Present: j.log.Time})
+			clock := p.clock
+			if j.take(runner.Testimony{Component: c, Present: j.log.Time}); j.isPlan { // It hands an output its backlog without a call.
+				p.clock = clock
+			}
 		}
 	}
 }

@@ -23,6 +23,8 @@ type rules struct {
 	judged bool
 	// watched is set for a watchdog, and for what is in front of one.
 	watched bool
+	// guarded is set for a block whose timers a value can move or cancel, and for what is in front of one, up to a join that says "pass".
+	guarded bool
 	// unseen is set for a wait whose values all go into one further wait.
 	unseen bool
 	// upstream has the components that can reach it, and sources those of them at which its values begin.
@@ -34,8 +36,11 @@ func (j *Judge) findRules() {
 		described := &j.graph.Components[c]
 		p.judged = p.judged || described.Compares() || described.Steered
 		p.watched = p.watched || described.Kind == "watchdog"
+		cancels := p.timed && !described.Untimed && !j.isSource(c) && described.Kind != "delay"
+		p.guarded = (p.guarded && described.Edge != shape.Effect || cancels) && described.IfStuck != shape.Pass
 		for from := range j.graph.Before(c) {
 			before := j.parts[from]
+			before.guarded = before.guarded || p.guarded
 			before.judged, before.watched = before.judged || p.judged, before.watched || p.watched
 		}
 	}
@@ -144,6 +149,29 @@ func (j *Judge) checkOrder(later *call) {
 	if later.overtaken {
 		j.Tally["calls that were overtaken"]++
 	}
+	j.noteSplit(later)
+}
+
+// noteSplit marks the rest of a turn in the middle of which a join has taken an older value. By rule 3 that goes between them on all paths.
+// A join that a path goes round must finish the turn first, unless the older value was let pass.
+func (j *Judge) noteSplit(later *call) {
+	calls := j.parts[later.component].calls
+	if len(calls) == 0 || later.overtaken {
+		return
+	}
+	last := calls[len(calls)-1]
+	between := last.split || last.overtaken && !j.shareATurn(last, later)
+	if between && j.shareATurn(last.highest, later) && (last.passed || !j.graph.Bypass(later.component).Bypassed) {
+		later.split, later.passed = true, later.passed || last.passed
+		j.Tally["turns that a join split"]++
+	}
+}
+
+// splitOnBoth reports whether a join took two values of one turn in this order, and another between them.
+func splitOnBoth(firsts, laters []*call) bool {
+	return slices.ContainsFunc(laters, func(c *call) bool {
+		return c.split && slices.ContainsFunc(firsts, func(other *call) bool { return other.component == c.component && other.number < c.number })
+	})
 }
 
 // belongedAfter goes by the clock as the first call was made. A further outage can move the times from before another by more.
@@ -197,7 +225,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	}
 	switch {
-	case first.rings && len(p.sources) > 1 && len(stopped) > 0: // Its timers go on, since it has other sources to serve.
+	case first.rings && slices.ContainsFunc(stopped, func(s int) bool { return j.servesOthers(first, s) }):
 		return ""
 	case j.mayChangePlaces(firsts, laters):
 		return ""
@@ -208,7 +236,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	case first.rings:
 		return "a value that was saved before a timer was due goes first"
-	case parted != nil && (overtakenOnBoth(firsts[1:], laters[1:]) || j.isForcedByAPass(first, laters)):
+	case parted != nil && (overtakenOnBoth(firsts[1:], laters[1:]) || splitOnBoth(firsts[1:], laters[1:]) || j.isForcedByAPass(first, laters)):
 		return ""
 	case parted != nil:
 		return "they are paths from one source"
@@ -216,12 +244,50 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	case j.graph.Components[c].IfStuck == shape.Wait:
 		return "it was told to wait"
-	case j.graph.Components[c].IfStuck == shape.Pass && !j.graph.Bypass(c).Mixed && !j.graph.Components[c].Twin && len(stopped) == 0:
+	case p.guarded && j.hasPassedAPause(first, laters):
+		return "a pause changes no order on the way to timers"
+	case j.graph.Components[c].IfStuck == shape.Pass && !j.graph.Components[c].Twin && len(stopped) == 0 && !j.wasLetBy(c, firsts, laters):
 		return "it lets others pass only what is stuck"
 	case j.hasWaited(first) && !slices.ContainsFunc(firsts, func(c *call) bool { return len(c.stopped) > 0 }) && !j.stoodBehindLead(first, laters):
 		return "values that have waited are taken oldest first"
 	}
 	return ""
+}
+
+// wasLetBy reports whether a join that needs no choice has one of two values from an open join in front, which took it during an outage.
+// Such a value has no place among those of other sources, and by rule 3 they go as they arrive.
+func (j *Judge) wasLetBy(c int, firsts, laters []*call) bool {
+	return !j.graph.Bypass(c).Strict && slices.ContainsFunc(slices.Concat(firsts[1:], laters[1:]), func(made *call) bool {
+		return j.graph.Bypass(made.component).Open && len(made.stopped) > 0
+	})
+}
+
+// servesOthers reports whether a timer may go on for the sake of its block's other sources, while a component in front is stopped.
+// If that is only paused, no value may be able to cancel it or a timer further on, unless a join between them says "pass".
+func (j *Judge) servesOthers(timer *call, stopped int) bool {
+	p := j.parts[timer.component]
+	isBetween := func(c int) bool {
+		return j.graph.Components[c].IfStuck == shape.Pass && (c == stopped || j.parts[c].upstream[stopped])
+	}
+	return !p.judged && len(p.sources) > 1 &&
+		(!p.guarded || slices.Contains(timer.away, stopped) || slices.ContainsFunc(slices.Collect(maps.Keys(p.upstream)), isBetween))
+}
+
+// hasPassedAPause reports whether a value has gone ahead of one with this ancestry that was paused, or that a pause had left behind.
+func (j *Judge) hasPassedAPause(first *call, ancestry []*call) bool {
+	p := j.parts[first.component]
+	if slices.ContainsFunc(first.away, func(c int) bool { return p.upstream[c] }) ||
+		slices.ContainsFunc(ancestry[1:], func(c *call) bool { return j.graph.Components[c.component].IfStuck == shape.Pass }) {
+		return false
+	}
+	return slices.ContainsFunc(ancestry[1:], func(made *call) bool {
+		for back := range j.Returns {
+			if back.Pause == (Pause{first.epoch, made.component}) && ancestry[0].Time < back.At && back.At < first.Time {
+				return true
+			}
+		}
+		return slices.Contains(first.stopped, made.component)
+	})
 }
 
 func (j *Judge) shareATurn(a, b *call) bool {
