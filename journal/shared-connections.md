@@ -16,7 +16,7 @@ Bodies at full rate run `reference`, where no paths meet. Half of the others run
 
 So no design ends most of these waits, and we had assumed that one would.
 
-## With shared state, the wait is needed
+## With shared state or a second reader, the wait is needed
 
 Let a fold F take the photo p and then the smoke s, and let a meeting M read F and the stuck path, on which p's sibling q belongs before p.
 
@@ -24,6 +24,8 @@ Let a fold F take the photo p and then the smoke s, and let a meeting M read F a
 2. M takes that before F's result for s, which includes p. Otherwise an old total would have the last word.
 
 So s waits for q. The only way out is that F does not take p until q is through. If anything else reads F, such as a chime, then p would wait there for a host that the chime does not depend on, which rule 5 forbids. That is the last row of the table, and no design can mend it.
+
+The same holds for an F without state that has a second reader. That one must get p and then s without waiting for q, and all readers of F see one order. We had first let M differ, [which gave a wrong answer](bugs/readers-of-a-merge-disagree.md).
 
 If nothing else reads F, holding p back is possible, and was not built. A loss is noticed only after p may have passed, so every photo would have to wait for its sibling at all times, which costs a hop and a question to the leader. With a shared join on both paths, the two would go in lockstep, one value a round trip.
 The manual says that the smoke waits, and an author who would rather give up the photo's order writes `if_stuck = "pass"`.
@@ -40,15 +42,15 @@ The manual says that the smoke waits, and an author who would rather give up the
 
 ## How it works
 
-- An open join without state marks the values of inputs whose paths meet nowhere further on. They are *untied*. Any component with state takes the mark off. The mark is a bit of the origin's depth, so origins do not grow in memory.
+- An open join without state marks the values of inputs whose paths meet nowhere further on. They are *untied*. Any component with state or with several readers takes the mark off. The mark is a bit of the origin's depth, so origins do not grow in memory.
 - When a meeting parks an inlet, it starts a *skimmer*: a second inlet with its own feed from the leader. That takes the untied values and passes over the rest. Its step says how far it has got, and the log keeps that beside the cursor.
-- When the first inlet goes on, it passes over the untied values up to there. Both go by the saved origins, so each value is taken once, through any plans and deploys. A plan neither forwards nor expires such a backlog by number.
+- When the first inlet goes on, it passes over the untied values up to there. Both go by the saved origins, so each value is taken once, through any plans and deploys. A plan does not forward such a backlog, and [an expiry counts its gaps](bugs/skimmed-display-fills-the-body.md).
 - A wait for a value that an ordinary join may yet overtake can end without a new plan. The leader says so, and the meeting then asks again, at most ten times a second, while something is parked.
 
 ## What it costs
 
-- A meeting can take two sources in another order than a second reader of the same stretch does, as twins already can. The record check no longer compares the readers of such a stretch.
-- Until the stuck path returns, skimmed values still count as waiting, and stay on disk. An output that has skimmed and then loses its host keeps its backlog past its `keep`.
+- A meeting can take two sources in another order than a tap on the same stretch sees.
+- Until the stuck path returns, skimmed values still count as waiting, and stay on disk.
 - A marked run of values has four more bytes in the log.
 - `BenchmarkInput` with 60 Bodies, in ns of CPU an input, three times each in turn on two cores of a busy machine. The differences are within the noise.
 

@@ -58,5 +58,5 @@ Each has a marked test. Nothing is lost or reordered.
 |---|---|---|
 | After a deploy during the outage, behind values from before it | Their marks are of the former program, so a value could pass an unmarked one of its own source. The log would have to say which deploys changed a mark. | `TestAnotherSourceStillPassesAfterADeploy` |
 | At a join that needs no choice, since one source reaches it by all its inputs, if the value is stuck in that source itself | Letting it pass swapped two paths that pass no `"pass"` join, which two older tests forbid. It needs the stuck value to take a new turn on every path. `if_stuck = "pass"` on that join avoids it. The fleet reports it as a violation, in about one of 1,000 losses of a capability. | `TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice` |
-| Where the meeting, or a block behind it, may have timers, as any custom kind may | Passing there [gave a wrong answer](skimmed-value-is-cancelled.md). | `TestAnotherSourcePassesOnItsWayToTimers` |
+| Where the meeting, or a block behind it, has timers | Passing there [gave a wrong answer](skimmed-value-is-cancelled.md). | `TestAnotherSourcePassesOnItsWayToTimers` |
 | Where the paths meet in the Body's broker, at two `mqtt_out`s of one topic | The broker takes an outbox in order, and has no second cursor. | `TestAnotherSourceDoesNotWaitBehindAMessageWhoseSiblingIsStuck` |

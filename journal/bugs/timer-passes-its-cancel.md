@@ -6,7 +6,7 @@
 
 **Cause.** In a pause that the Body could not end by itself, only the timers on the way to a comparison waited for what was stuck. The others went on, to make room or to turn a heater off.
 
-**Fix.** A timer that a value can move or cancel waits, as it does for a block without a host, unless its block [has another source to serve](timer-with-a-second-source-passes.md). A plain `delay`'s still go on. The judge allows no more than that.
+**Fix.** A timer that a value can move or cancel waits, as it does for a block without a host, though at first not if its block [had another source to serve](timer-with-a-second-source-passes.md). A plain `delay`'s still go on. The judge allows no more than that.
 
 **Cost.** A heater's off-timer waits while the values in front of it are paused, and `status` names that wait. A Body that only such timers could empty takes in what they wait for until it has grown by a quarter of its limit, and then stays full until the limit is raised.
 

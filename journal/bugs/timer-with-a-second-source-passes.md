@@ -1,22 +1,26 @@
-# In a full Body, a timer with a second source passes its cancel (open)
+# In a full Body, a timer with a second source passed its cancel
 
 **Found by** an independent tester (a model), who tried to break [the fix for one source](timer-passes-its-cancel.md).
 
-**How it shows.** 100 values were saved together, and a `map` that enlarged them was paused for an unread output. A `debounce` behind it also read an idle input. It gave `23 100` in place of `100`, with nothing in `errors`.
+**How it showed.** 100 values were saved together, and a `map` that enlarged them was paused for an unread output. A `debounce` behind it also read an idle input. It gave `23 100` in place of `100`, with nothing in `errors`.
 
-**Cause.** `holdTimers` lets a block's timers go on if it has other sources to serve and leads to no comparison, as [the rules of order](../../docs/order.md#while-a-component-does-not-run) say.
+**Cause.** `holdTimers` let a block's timers go on if it had other sources to serve and led to no comparison.
 
-**A wrong guess.** We thought that a full Body refuses those other sources too, so that the timers need only wait while it does. It refuses a branch that feeds no large backlog only from a quarter past its limit, and pauses begin at an eighth.
-We ran four loads on the core, at a limit of 1 MiB. In two of them, one being the tester's, the Body stopped at about 1.27 MB and the idle input was not refused. That fix would have missed the very case, so it was not built.
+**Fix.** From language 7, such a block and every join in front of it is *guarded* (`shape.Guarded`). While a component in front is paused, its timers and all its sources wait for the paused values, as they do before a gate.
+After the pause, each such join takes the backlog in order before it lets a fresh value by, which would otherwise push the timer. A join that says `if_stuck = "pass"` is not guarded, nor is anything that leads to timers only through it.
+A program now notes which custom kinds and scripts have no timers, so that nothing waits for their sake.
 
-**Why it is still open.** The second source is being served, and the block cannot tell the timers that its values have set from those of the stuck one.
+**Cost.** In a full Body, smoke waits behind paused photos if both lead to one `debounce`, `held`, `watchdog` or the like, and so does a siren that reads the same `merge`. `status` names the wait. A `merge` of its own or `"pass"` frees the siren.
+While the photos only lack a host, the smoke and the timers go on as before, since a laptop sleeps every night and the manual says so.
 
 | Option (argued, not built) | Why not |
 |---|---|
-| In a pause, all sources wait at such a block | Smoke would wait behind photos that nobody reads. With a `merge` in front, so would all that reads that. |
-| Only the timers wait, until a later value pushes them | The smoke's own timer would wait too. And where the second source's paths meet again, its later value would either pass that timer or wait for it. |
-| Each timer records which source set it | It is the right answer, but behind a `merge` a value does not know its source, and the leader knows only a block's first timer. |
+| Only the timers wait, until a later value pushes them | That mends the idle source alone. With a busy one, a keyed timer still passes its cancel. |
+| Each timer records which source set it | The smoke must then pass the photo's timer. Without a key it would cancel that, and whether it should depends on the stuck photo. |
+| Treat such a block as one that compares, at all times | It would give twins to ordinary programs, cost each value a question to the leader, and stop every such block while any of its sources sleeps. |
+| Guard only a join that has no other reader | The wrong answer stays wherever it has one. |
 
-The first option is what `if_stuck = "wait"` asks for. With that on the `debounce`, all four loads gave one value, as with room.
+**A wrong guess.** We thought that a full Body refuses the other sources too, so that the timers need only wait while it does. It refuses a branch that feeds no large backlog only from a quarter past its limit, and pauses begin at an eighth. In two of four loads the Body stopped between the two.
 
-**Test.** `TestATimerWithASecondIdleSourceWaitsInALastingPause` is marked as expected to fail.
+**Tests.** `TestATimerWithASecondSourceWaitsInALastingPause`, `TestAFreshValuePushesNoTimerPastTheBacklogOfAPause` and `TestPausesChangeNothingThatADebounceOfManySourcesGives` failed before.
+The judge of order no longer lets such a timer pass a pause, nor a value pass one on its way to timers.

@@ -33,15 +33,26 @@ func (b *Metadata) expireQueue(outbox int, e record.Expiry) {
 		return
 	}
 	for edge := range b.Graph.Nodes[c].Edges {
-		if queue := b.Flows[b.Graph.Edges[edge].Stream]; queue.ID == e.Queue && min(e.Through, queue.Head) > b.Cursors[edge] && !b.HasGaps(edge) {
+		if queue := b.Flows[b.Graph.Edges[edge].Stream]; queue.ID == e.Queue && min(e.Through, queue.Head) > b.Cursors[edge] && b.knowsGaps(edge, e) {
 			count := min(e.Through, queue.Head) - b.Cursors[edge]
-			b.Cursors[edge], flow.Head = b.Cursors[edge]+count, flow.Head+count
+			if b.Cursors[edge] += count; e.Gaps != nil {
+				count -= e.Gaps.Taken
+			}
+			flow.Head += count
 			flow.Dropped = flow.Head
 			if b.Steps++; e.Presents {
 				b.Accounts[c].Version += 1 + e.MoreCalls
 			}
 		}
 	}
+}
+
+// knowsGaps reports whether an expiry has counted the skimmed values of an edge, if it has any, from where that stands now.
+func (b *Metadata) knowsGaps(edge int, e record.Expiry) bool {
+	if e.Gaps == nil {
+		return !b.HasGaps(edge)
+	}
+	return e.Gaps.After == b.Cursors[edge] && e.Through <= b.Skimmed[edge] && e.Gaps.Taken <= e.Through-e.Gaps.After
 }
 
 // Unplaced reports whether the plan is for the deployed program, and has no host for one of its components.

@@ -34,13 +34,43 @@ func (l *Ledger) OutlivedInQueues(now int64) (expiries []record.Expiry) {
 				}
 				gone = found[s]
 			}
-			if gone > l.Cursors[edge] && !l.HasGaps(edge) {
+			var gaps *record.Gaps
+			if l.HasGaps(edge) {
+				if gone < l.Skimmed[edge] { // What it has skimmed would go too, and is still to be kept.
+					continue
+				}
+				gaps, gone = l.countGaps(edge)
+			}
+			if gone > l.Cursors[edge] {
 				owed := handedOver().Owes(c, l.Accounts[c].Version, edge-l.Graph.Nodes[c].In)
-				expiries = append(expiries, record.Expiry{Flow: l.Flows[outbox].ID, Queue: l.Flows[stream].ID, Through: gone, Presents: owed > 0, MoreCalls: uint64(max(owed-1, 0))})
+				expiries = append(expiries, record.Expiry{
+					Flow: l.Flows[outbox].ID, Queue: l.Flows[stream].ID, Through: gone, Presents: owed > 0, MoreCalls: uint64(max(owed-1, 0)), Gaps: gaps,
+				})
 			}
 		}
 	}
 	return expiries
+}
+
+// gapBytes bounds what one expiry reads of the values between which a reader has skimmed.
+const gapBytes = 4 << 20
+
+// countGaps counts the skimmed values among the next ones of an edge, and returns the last that it has looked at.
+func (l *Ledger) countGaps(edge int) (gaps *record.Gaps, through uint64) {
+	through = l.Cursors[edge]
+	gaps = &record.Gaps{After: through}
+	for _, chunk := range l.ReadAsWritten(l.Graph.Edges[edge].Stream, through+1, gapBytes, nil) {
+		last := chunk.First - 1
+		for count, origin := range chunk.Runs() {
+			last += uint64(count)
+			next := max(through, min(last, l.Skimmed[edge]))
+			if origin.IsUntied() {
+				gaps.Taken += next - through
+			}
+			through = next
+		}
+	}
+	return gaps, through
 }
 
 // Outlived returns what Gone should be at the time now. It changes nothing.

@@ -285,6 +285,14 @@ type Expiry struct {
 	Presents bool `json:"presents,omitempty"`
 	// MoreCalls counts the calls, beyond the first, in which it would have taken those.
 	MoreCalls uint64 `json:"more_calls,omitempty" since:"5"`
+	// Gaps is set if the output has skimmed values of that queue.
+	Gaps *Gaps `json:"gaps,omitempty" since:"7"`
+}
+
+// Gaps says that so many of the values from After on, up to an Expiry's Through, have been Taken already.
+type Gaps struct {
+	After uint64 `json:"after"`
+	Taken uint64 `json:"taken"`
 }
 
 // Overflow is how a Body stood when it went well past its limit, and is zero while it is not. The leader measures

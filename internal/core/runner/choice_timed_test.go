@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
@@ -157,23 +156,4 @@ func TestADelayPushesNoTimerPastAStuckValueInALastingPause(t *testing.T) {
 	o.pause()
 	o.live(o.now + int64(time.Minute))
 	o.shows("out", "2 2")
-}
-
-// See journal/bugs/timer-with-a-second-source-passes.md.
-func TestATimerWithASecondIdleSourceWaitsInALastingPause(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "the debounce gave") {
-		return
-	}
-	o := newOwner(t, `input "in" { type = int }; input "idle" { type = int }; map "far" {; from = in; to = value;};
-		debounce "it" {; from = [far, idle]; for = "2s";}; output "out" { from = it }`)
-	o.lasting = true
-	o.tellLater("in", "1")
-	o.sleep("far")
-	o.tellLater("in", "2")
-	o.live(o.now + int64(time.Minute))
-	o.pause()
-	if o.live(o.now + int64(time.Minute)); o.printed("out") != "2" {
-		t.Errorf("the debounce gave %s, not 2", o.printed("out"))
-	}
 }

@@ -48,6 +48,8 @@ type standing struct {
 	skims bool
 	// judged is set if it joins connections whose values are compared, there or further on, or is bypassed or told to wait.
 	judged bool
+	// guarded is set for a join that waits for paused values. catchesUp is set from the end of a pause until it has taken all from before that.
+	guarded, catchesUp bool
 	// mixed is that of its shape.Bypass, and mayOvertake is set while it marks the values of its loose inlets.
 	// overtakes is that as of its last choice, which an errand can outlast.
 	mixed, mayOvertake, overtakes bool
@@ -89,7 +91,7 @@ type ordering struct {
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
 	meets, fine, judged := r.graph.Meetings(), r.graph.Siblings(), shape.Judged(r.graph.Components)
-	timed, starts := r.graph.Timed(), r.graph.StartsMeet()
+	timed, starts, guarded := r.graph.Timed(), r.graph.StartsMeet(), stall.Stops{Graph: r.graph}.Guarded()
 	for c := len(fine) - 1; c >= 0; c-- {
 		// A timer can be due at the very time of another source's value. Times alone would leave each gate to break that tie in its own way.
 		// Start values have one time too.
@@ -102,6 +104,7 @@ func (r *Runner) findMeetings() {
 			u.meets, u.fine, u.mixed = meets[c], fine[c], bypass.Mixed
 			waits := judged[c] || r.graph.Components[c].IfStuck == shape.Wait
 			u.judged = waits && len(u.inlets) > 1 || bypass.Strict || bypass.Open
+			u.guarded = guarded != nil && guarded[c] && len(u.inlets) > 1
 		}
 	}
 	r.fine = fine
@@ -282,11 +285,14 @@ func (u *unit) choose() (next choice, any bool) {
 	} else if next.timer != nil && u.timersUntil != nil && !u.isTimerParked() { // One that a value pushes keeps its place.
 		next.limit.Lower(*u.timersUntil)
 	}
-	careful := next.timer != nil || u.judged || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
+	careful := next.timer != nil || u.judged || u.catchesUp || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
 	if u.awaitsTimers(&first, &next.limit) || next.timer != nil && u.awaitsRivals(&first, &next.limit) {
 		return next, false
 	}
 	any = !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
+	if any && u.catchesUp && first.Time > u.returned {
+		u.catchesUp = false
+	}
 	if beside != nil && next.inlet == beside {
 		next.limit = beside.head
 	} else if beside != nil && next.inlet != nil {

@@ -17,23 +17,30 @@ const passingSince version.Number = 5
 
 // noteOvertaking has open joins mark their loose values while any component from there on may have to wait.
 func (r *Runner) noteOvertaking(stops stall.Stops) {
-	heldUp := stops.Owed()
-	for _, c := range stops.HeldKin() {
-		if heldUp == nil {
-			heldUp = make([]bool, len(r.units))
-		}
-		heldUp[c] = true
-	}
-	for c := range slices.Backward(heldUp) {
-		for from := range r.graph.Before(c) {
-			heldUp[from] = heldUp[from] || heldUp[c]
-		}
-	}
+	kin := stops.HeldKin()
+	// What a guarded join emits must wait for a pause further on too, and a marked value would not.
+	heldUp := map[bool][]bool{false: r.leadingTo(stops.Owed(), kin), true: r.leadingTo(stops.Unguarded(), kin)}
 	for c, u := range r.units {
 		if u != nil {
-			u.mayOvertake = heldUp != nil && heldUp[c] && r.graph.Bypass(c).Open && r.graph.Language >= passingSince
+			u.mayOvertake = heldUp[u.guarded] != nil && heldUp[u.guarded][c] && r.graph.Bypass(c).Open && r.graph.Language >= passingSince
 		}
 	}
+}
+
+// leadingTo adds further components to those that are marked, and then all in front of any. It returns nil if there are none.
+func (r *Runner) leadingTo(marked []bool, further []int) []bool {
+	for _, c := range further {
+		if marked == nil {
+			marked = make([]bool, len(r.units))
+		}
+		marked[c] = true
+	}
+	for c := range slices.Backward(marked) {
+		for from := range r.graph.Before(c) {
+			marked[from] = marked[from] || marked[c]
+		}
+	}
+	return marked
 }
 
 // freedom is only for the inlet of a mixed unit.

@@ -166,19 +166,28 @@ func TestDebtsArePaidOnceThroughDeploysOfEitherLanguage(t *testing.T) {
 	}
 }
 
-// Other sources pass values that are stuck before a window, and an edit of the window changes nothing about that.
+// Other sources pass values that lack a host before a window, and wait for paused ones. An edit of the window changes neither.
 func TestAPresentValuePassesValuesThatAreStuckBeforeAWindow(t *testing.T) {
 	t.Parallel()
 	const source = besideSettings + `map "far" {; from = in; to = value;}; window "it" {; from = %s; count = 1; for = %q;}`
 	for _, span := range []string{"1h", "2h"} {
 		o := newOwner(t, fmt.Sprintf(source, "far", "1h"))
+		o.without("far")
+		o.tell("in", "1")
+		o.asks(fmt.Sprintf(source, "[far, other]", span), "")
+		o.keepOff(fmt.Sprintf(source, "[far, other]", span), []string{"far"})
+		o.shows("out", "[99]")
+		o.without()
+		o.shows("out", "[99] [1]")
+
+		o = newOwner(t, fmt.Sprintf(source, "far", "1h"))
 		o.sleep("far")
 		o.tell("in", "1")
 		o.asks(fmt.Sprintf(source, "[far, other]", span), "")
 		o.put(fmt.Sprintf(source, "[far, other]", span))
-		o.shows("out", "[99]")
+		o.shows("out", "")
 		o.sleep("")
-		o.shows("out", "[99] [1]")
+		o.shows("out", "[1] [99]")
 	}
 }
 

@@ -23,15 +23,15 @@ type skimming struct {
 	unties, reties bool
 }
 
-// findTies works out where values are untied, and where that ends since they share a state.
+// findTies works out where values are untied, and where that ends since they share a state, or have several readers that must agree.
 func (r *Runner) findTies() {
 	for c, u := range r.units {
 		if u == nil || r.graph.Language < stall.OthersSince {
 			continue
 		}
-		unties := r.graph.Bypass(c).Unties
+		bypass := r.graph.Bypass(c)
 		for i := range u.inlets {
-			u.inlets[i].unties, u.inlets[i].reties = i < len(unties) && unties[i], !r.graph.Components[c].IsStateless()
+			u.inlets[i].unties, u.inlets[i].reties = i < len(bypass.Unties) && bypass.Unties[i], bypass.Mixed && !bypass.Carries
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (u *unit) skim() {
 		if in.passOver(); in.skimmer != nil && in.cursor > in.skimmer.cursor {
 			in.endSkimmer()
 		}
-		if in.skimmer == nil && may && !u.yielding && in.isParked() && !in.gaps().predates(&in.head) {
+		if in.skimmer == nil && may && !u.yielding && in.isParked() && in.mayBringUntied() && !in.gaps().predates(&in.head) {
 			in.startSkimmer()
 		}
 		if in.skimmer != nil {
@@ -98,6 +98,12 @@ func (u *unit) skim() {
 		}
 		u.skims = u.skims || in.hasGaps() || in.skimmer != nil
 	}
+}
+
+func (in *inlet) mayBringUntied() bool {
+	g := in.unit.runner.graph
+	writer := g.Bypass(g.Streams[g.Edges[in.edge].Stream].Owner)
+	return writer.Mixed && writer.Carries
 }
 
 // passOver takes, without a call, the next values that the inlet leaves.
@@ -115,9 +121,14 @@ func (in *inlet) passOver() {
 			in.cursor = min(end, runs[1].First-1)
 		}
 	}
-	if in.cursor > first {
-		in.unit.disturb()
+	if in.cursor == first {
+		return
+	}
+	if in.unit.disturb(); in.main == nil {
 		in.advanced(int(in.cursor - first))
+	} else { // It leaves no gap, so the log need not know.
+		in.unit.runner.stir(in.window)
+		in.queue()
 	}
 }
 

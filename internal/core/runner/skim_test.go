@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -37,8 +38,7 @@ func skimSmoke(t *testing.T, source string) *owner {
 
 func TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling(t *testing.T) {
 	t.Parallel()
-	o := skimSmoke(t, sharedConnection+`; output "chime" { from = urgent }`)
-	o.shows("chime", "12 99")
+	o := skimSmoke(t, sharedConnection)
 	o.tellLater("photos", "3")
 	o.tellLater("smoke", "98")
 	o.without("cars")
@@ -76,6 +76,51 @@ func TestASourceWaitsBehindAValueWithWhichItSharesAState(t *testing.T) {
 		o.shows("out", "")
 		o.without()
 		o.shows("out", "22 12 99 98")
+	}
+}
+
+// See journal/bugs/readers-of-a-merge-disagree.md.
+func TestAllReadersOfAJoinSeeOneOrder(t *testing.T) {
+	t.Parallel()
+	later := `map "joined" {; from = [smoke, faces]; to = value;}; merge "urgent" { from = joined }`
+	for _, c := range []struct{ join, read string }{{plainJoin, "urgent"}, {later, "urgent"}, {later, "joined"}} {
+		o := newOwner(t, sharedWith(plainJoin, c.join)+`; output "chime" { from = `+c.read+` }`)
+		o.without("cars")
+		o.tellLater("photos", "2")
+		o.tellLater("smoke", "99")
+		o.shows("chime", "12 99")
+		o.without()
+		o.shows("out", "22 12 99")
+	}
+}
+
+// See journal/bugs/skimmed-display-fills-the-body.md.
+func TestAnOutputWithoutAHostKeepsNoMoreForHavingSkimmed(t *testing.T) {
+	t.Parallel()
+	for skimmed := range 3 {
+		o := newOwner(t, sharedWith(plainEnd+";", "", "{ from = all }", "{; from = [urgent, cars]; keep = 3;}"))
+		o.without("cars")
+		for n := range 2 {
+			if o.tellLater("photos", "2"); n < skimmed {
+				o.tellLater("smoke", "99")
+			}
+		}
+		o.without("out")
+		for n := range 10 {
+			o.tellLater("smoke", fmt.Sprint(n))
+		}
+		for expiries := o.saved.OutlivedInQueues(o.now); len(expiries) > 0; expiries = o.saved.OutlivedInQueues(o.now) {
+			o.command(record.Command{Expire: expiries})
+			o.command(record.Command{Expire: expiries}) // One that is repeated changes nothing.
+			o.runUntil(o.now)
+		}
+		node := o.saved.Graph.Nodes[o.positions([]string{"out"})[0]]
+		if waiting := o.saved.Flows[o.saved.Graph.Edges[node.In].Stream].Head - o.saved.Cursors[node.In]; waiting != 3 {
+			t.Errorf("after %d were skimmed, %d values wait", skimmed, waiting)
+		}
+		if o.without(); o.saved.Flows[node.Outbox].Head != uint64(4+skimmed+10) {
+			t.Errorf("after %d were skimmed, the output has numbered %d values", skimmed, o.saved.Flows[node.Outbox].Head)
+		}
 	}
 }
 
@@ -215,10 +260,8 @@ func TestSkimmingTakesEachValueOnceAndInOrderThroughAnyPlans(t *testing.T) {
 				}
 				o.advance(o.sites[random.IntN(len(o.sites))])
 			}
-			if random.IntN(2) != 0 {
-				continue
-			}
-			if o.rest(); end == plainEnd { // A custom kind may have timers, so the smoke waits there.
+			if random.IntN(2) == 0 {
+				o.rest()
 				o.showsOf(func(n int) bool { return n < 0 }, smoke)
 			}
 		}

@@ -43,7 +43,7 @@ func (r *Runner) noteReturns(paused []int) {
 	}
 	for c, stood := range stall.MayStandStill(r.graph, ended) {
 		if u := r.units[c]; stood && u != nil {
-			u.returned = r.Returned.At
+			u.returned, u.catchesUp = r.Returned.At, u.guarded
 		}
 	}
 }

@@ -31,7 +31,9 @@ type Bypass struct {
 	Timed bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
-	// Unties is nil unless it is Open and has no state. It marks the links whose values may pass the Bound ones' on a later connection.
+	// Carries is set if nothing depends on the order in which it emits but its one reader: it has no state, and no other.
+	Carries bool
+	// Unties is nil unless it is Open and Carries. It marks the links whose values may pass the Bound ones' on a later connection.
 	Unties []bool
 }
 
@@ -61,7 +63,7 @@ func bypassesOf(components []Component) []Bypass {
 			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
 			b.Open = loose && !b.Strict
 		}
-		b.Timed = b.Timed || mayHaveTimers(&components[c])
+		b.Timed = b.Timed || mayHaveTimers(&components[c]) && !components[c].Untimed
 		b.Awaited = b.Awaited || b.Strict && funnels[c] == PlainFunnel
 		orders := b.Bypassed && (b.Strict || funnels[c] != NoFunnel) && components[c].IfStuck != Pass
 		for from := range ways.into(c) {
@@ -76,16 +78,22 @@ func bypassesOf(components []Component) []Bypass {
 			found[from].Timed = found[from].Timed || b.Timed
 		}
 	}
+	readers := make([]int, len(components))
+	for c := range components {
+		for _, link := range components[c].From {
+			readers[link.Component]++
+		}
+	}
 	for c := range found {
 		b := &found[c]
-		b.Mixed = b.Open
+		b.Mixed, b.Carries = b.Open, components[c].IsStateless() && readers[c] == 1
 		for from := range ways.into(c) {
 			b.Mixed = b.Mixed || found[from].Mixed && components[from].Edge != Effect
 		}
 		if b.Mixed {
 			b.Inputs = ways.freedoms(c)
 		}
-		if b.Open && components[c].IsStateless() {
+		if b.Open && b.Carries {
 			b.Unties = ways.unties(c, b.Inputs)
 		}
 	}

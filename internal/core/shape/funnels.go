@@ -22,12 +22,15 @@ const (
 func Funnels(components []Component) []Funnel {
 	funnels := Ways(components)
 	for c := range components {
-		if spec := &components[c]; !spec.FollowsOnly() && len(spec.From)+min(len(spec.Inbox), 1) < 2 {
+		if spec := &components[c]; !spec.FollowsOnly() && !spec.Joins() {
 			funnels[c] = NoFunnel
 		}
 	}
 	return funnels
 }
+
+// Joins reports whether the component reads several connections, or one and its clients.
+func (c *Component) Joins() bool { return len(c.From)+min(len(c.Inbox), 1) > 1 }
 
 // Ways is Funnels, but also has the sort of each component that joins nothing and leads to a comparison. Its timers wait as a Funnel's do.
 func Ways(components []Component) []Funnel {
@@ -55,4 +58,19 @@ func Ways(components []Component) []Funnel {
 		}
 	}
 	return funnels
+}
+
+// Guarded marks the components whose timers a value can move or cancel, and those in front of one, up to a join that says "pass".
+// While the Body pauses a component, they wait for its values as a Funnel does. See journal/bugs/timer-with-a-second-source-passes.md.
+func Guarded(components []Component) []bool {
+	guarded := make([]bool, len(components))
+	for c := range slices.Backward(guarded) {
+		spec := &components[c]
+		cancels := mayHaveTimers(spec) && !spec.Untimed && !spec.Delays && len(spec.Ports) > 0 && len(spec.From) > 0 && !spec.FollowsOnly()
+		guarded[c] = (cancels || guarded[c] && spec.Edge != Effect) && spec.IfStuck != Pass
+		for _, link := range spec.From {
+			guarded[link.Component] = guarded[link.Component] || guarded[c] && link.Component < c
+		}
+	}
+	return guarded
 }

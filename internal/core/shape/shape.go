@@ -118,6 +118,8 @@ type Component struct {
 	Presents bool `json:"presents,omitempty"`
 	Passes   bool `json:"passes,omitempty"`
 	Plain    bool `json:"plain,omitempty"`
+	// Untimed is set if it sets no timers, though it is not Plain.
+	Untimed bool `json:"untimed,omitempty" since:"7"`
 	// StateIsPresent is set if it is of a custom kind, and Presents its state as it is.
 	StateIsPresent bool `json:"state_is_present,omitempty"`
 	// Keyed is set if it Presents one value for each key.

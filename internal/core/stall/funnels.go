@@ -13,14 +13,16 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	if downstream == nil {
 		return func(int, bool) bool { return false }
 	}
-	funnels := shape.Funnels(s.Graph.Components)
+	funnels, guarded := shape.Funnels(s.Graph.Components), s.guardedJoins()
 	return func(c int, meets bool) bool {
-		return downstream[c] && (meets || funnels[c] != shape.NoFunnel)
+		return downstream[c] && (meets || funnels[c] != shape.NoFunnel || guarded != nil && guarded[c])
 	}
 }
 
 // holdsAll reports whether the values of every source wait at a component for what is stuck.
-func (f *search) holdsAll(c int, s stuck) bool { return waitsAt(f.funnels[c], s) }
+func (f *search) holdsAll(c int, s stuck) bool {
+	return waitsAt(f.funnels[c], s) || f.guards(c, s) && f.Graph.Components[c].Joins()
+}
 
 // waitsAt has values go on in front of a watchdog that does not wait, or it would fire for want of them.
 func waitsAt(funnel shape.Funnel, s stuck) bool {

@@ -126,9 +126,9 @@ type search struct {
 	reaches    []reach
 	leeways    []leeway
 	joinsLater []bool
-	// freeDelays is nil unless a pause is lasting.
-	freeDelays    []bool
-	funnels, ways []shape.Funnel
+	// freeDelays is nil unless a pause is lasting, and guarded unless there is any.
+	freeDelays, guarded []bool
+	funnels, ways       []shape.Funnel
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 	// stuckRivals has the first that is known of each component.
@@ -145,6 +145,9 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 	f := search{
 		Stops: s, log: log, sources: make([]big.Int, n), reaches: make([]reach, n), leeways: make([]leeway, n), stuckRivals: map[int]stuck{},
 		joinsLater: beforeJoins(g), funnels: shape.Funnels(g.Components), ways: shape.Ways(g.Components),
+	}
+	if len(s.Paused) > 0 {
+		f.guarded = s.Guarded()
 	}
 	if len(s.Lasting) > 0 {
 		f.freeDelays = g.FreeDelays()
@@ -268,7 +271,7 @@ func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known b
 // holdValues finds the waits of a running component's edges, and adds the values that wait to what is stuck.
 // Each of those can hold up further edges in turn.
 func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
-	if node := f.Graph.Nodes[c]; f.funnels[c] != shape.NoFunnel && node.Inbox != graph.None {
+	if node := f.Graph.Nodes[c]; node.Inbox != graph.None && (f.funnels[c] != shape.NoFunnel || f.guarded != nil && f.guarded[c]) {
 		edges = append(edges, node.In+node.Ins-1)
 	}
 	for known := 0; known < len(all); {
@@ -304,7 +307,7 @@ func (f *search) shareASource(a, b int) bool {
 }
 
 // holdTimers has a component's timers wait for the earliest of what is stuck, which may move or cancel them. They go on if
-// the component has other sources to serve and leads to no comparison. Those of a free delay
+// the component has other sources to serve, leads to no comparison and is not guarded. Those of a free delay
 // also do in a lasting pause, since they may be what makes room. See journal/bugs/timer-passes-its-cancel.md.
 func (f *search) holdTimers(c int, all []stuck) {
 	insists := f.freeDelays == nil || !f.freeDelays[c]
@@ -312,7 +315,7 @@ func (f *search) holdTimers(c int, all []stuck) {
 		if s.unwatched && f.ways[c] == shape.WatchedFunnel && f.Graph.Components[c].Kind == "watchdog" {
 			return false
 		}
-		return (insists || !f.lasts(s)) && (waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
+		return (insists || !f.lasts(s)) && (waitsAt(f.ways[c], s) || f.guards(c, s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
 		_, begun := f.timersAfter(c, all[first].origin)
@@ -351,9 +354,9 @@ func (f *search) isCutOff(c int, s stuck) bool {
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
-		behind                       int
-		lasting, passable, unwatched bool
-		standing                     standing
+		behind                                int
+		lasting, guarded, passable, unwatched bool
+		standing                              standing
 	}
 	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
@@ -364,7 +367,7 @@ func (f *search) passOn(c int, all []stuck) {
 			s.behind, s.unwatched = c, s.unwatched || s.behind == graph.None
 		}
 		s.passable = s.passable || f.Graph.Components[c].IfStuck == shape.Pass
-		if like := (likeness{s.behind, f.lasts(s), s.passable, s.unwatched, s.standing}); !seen[like] {
+		if like := (likeness{s.behind, f.lasts(s), f.guards(c, s), s.passable, s.unwatched, s.standing}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
 	}

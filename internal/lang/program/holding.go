@@ -23,6 +23,18 @@ func holdingOf(processor component.Processor) *shape.Holding {
 	return nil
 }
 
+// setsTimers is false for a script without a deadline, which only lets those run out that it had before an edit.
+func setsTimers(processor component.Processor) bool {
+	switch p := processor.(type) {
+	case *stated:
+		return setsTimers(p.inner)
+	case interface{ HasDeadline() bool }:
+		return p.HasDeadline()
+	}
+	_, wakes := processor.(component.Waker)
+	return wakes
+}
+
 // holding returns the component's new Holding, if the deploy changes that.
 func (e editor) holding() *shape.Holding {
 	before := holdingOf(e.running.Processor)

@@ -64,6 +64,9 @@ func (b *builder) passedType() *component.Type {
 	return b.instance.From[0]
 }
 
+// untimedSince is the first language that notes which other components have no timers.
+const untimedSince = 7
+
 // describePresence says how the component can be run apart from the Body. Every host must
 // reach the same answer, so only standard kinds are. A custom one gives its present value from its state alone.
 func (b *builder) describePresence(processor component.Processor) {
@@ -71,6 +74,7 @@ func (b *builder) describePresence(processor component.Processor) {
 	main := len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
 	standard := b.kind.Standard && main
 	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
+	b.d.Untimed = !b.d.Plain && !setsTimers(processor) && b.d.Edge == shape.Inner && b.language >= untimedSince
 	b.d.Passes = b.d.Passes && standard && b.passedType().Equal(b.instance.Ports[0])
 	b.d.Presents = main && b.instance.Present != nil && b.instance.State != nil
 	b.d.StateIsPresent = b.d.Presents && !standard && b.stated.emitted == nil && b.instance.State.Equal(b.instance.Ports[0]) &&
