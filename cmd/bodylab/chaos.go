@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hearthnet/bodyline/internal/lab/chaos"
+	"github.com/hearthnet/bodyline/internal/lab/commands"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -37,6 +38,11 @@ func faultCommand(use, short string, config chaos.Config) *cobra.Command {
 	}
 	cmd := command(use, short, check, func(cmd *cobra.Command) error {
 		config.Log = progress(cmd)
+		if config.Commands {
+			if err := commands.CheckSystem(); err != nil {
+				return err
+			}
+		}
 		return where.with(cmd.Context(), func(cluster *hosts.Cluster) error {
 			cluster.Conditions.DiskVolatile = !keepUnsynced
 			report, err := chaos.Run(cmd.Context(), cluster, config)
@@ -53,6 +59,7 @@ func faultCommand(use, short string, config chaos.Config) *cobra.Command {
 	flags.BoolVar(&config.Alone, "alone", config.Alone, "never combine faults")
 	flags.BoolVar(&config.Brief, "brief", false, "heal before an absent holder would be swapped")
 	flags.BoolVar(&config.MQTT, "mqtt", false, "also judge a home's MQTT clients and a program on the Body's broker")
+	flags.BoolVar(&config.Commands, "commands", false, "also judge the expiry of commands between Paho and MQTT.js clients whose links fail")
 	flags.BoolVar(&keepUnsynced, "keep-unsynced", false, "let unsynced writes survive a kill, as they do without a power cut")
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/commands"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
@@ -45,6 +46,8 @@ type Config struct {
 	Alone, Brief bool
 	// MQTT adds a home's clients and a program to the Body's broker.
 	MQTT bool
+	// Commands adds those of package commands, which check an expiry.
+	Commands bool
 }
 
 type run struct {
@@ -84,7 +87,7 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 	if err != nil {
 		return nil, err
 	}
-	cluster.MQTT = r.MQTT
+	cluster.MQTT = r.MQTT || r.Commands
 	r.Hosts = cmp.Or(r.Hosts, 3+r.random.IntN(6))
 	program, err := r.generate(r.random, workload.Shapes)
 	if err != nil {
@@ -107,6 +110,9 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 	r.vigil.excuse()
 	if r.MQTT {
 		r.report.MQTT = r.home.Finish(r.ctx, func() bool { return r.checker.Summary().Violations > 0 })
+	}
+	if r.Commands {
+		r.report.Commands = r.doors.Finish(r.ctx, r.checker)
 	}
 	r.till.finish()
 	r.diary.finish()
@@ -159,6 +165,9 @@ func (r *run) found(ctx context.Context, program *workload.Program) (err error) 
 	r.edges, r.dial, r.till = newEdges(r.observer, r.Log), newDial(r.observer), newTill(r.observer)
 	r.diary = newDiary(r.observer)
 	r.backups = &backups{diary: r.diary}
+	if r.Commands {
+		r.doors = commands.NewHome(r.Seed)
+	}
 	return nil
 }
 
@@ -167,6 +176,9 @@ func (r *run) additions() string {
 	source := r.edges.source() + dialSource + tillSource + diarySource
 	if r.MQTT {
 		source += mqttmodel.Source
+	}
+	if r.Commands {
+		source += r.doors.Source()
 	}
 	return source
 }
@@ -192,10 +204,8 @@ func (r *run) begin() error {
 	if err := errors.Join(r.dial.begin(), r.till.begin(), r.diary.begin()); err != nil {
 		return err
 	}
-	if r.MQTT {
-		if r.home, err = r.beginMQTT(); err != nil {
-			return err
-		}
+	if err := r.beginMQTT(); err != nil {
+		return err
 	}
 	r.vigil.expect(lab.Now(), names(r.body.Members()))
 	r.every(r.ctx, 20*time.Millisecond, r.vigil.tick)

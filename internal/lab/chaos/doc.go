@@ -25,6 +25,7 @@
 // Beside the load, a source and effects (edges.go), a variable (dial.go), HTTP clients (till.go), a history with its
 // traces (diary.go) and backups (backups.go) run throughout.
 // With Config.MQTT, the clients of package mqttmodel use the Body's broker throughout, and judge it as they do in the simulator.
+// With Config.Commands, so do the phones and locks of package commands, whose links have faults of their own.
 //
 // Only the simulator freezes a steady clock, replays old messages, or crashes at one exact write.
 package chaos

@@ -31,8 +31,15 @@ type episode struct {
 	unsure bool
 	hold   time.Duration
 	undo   []func() error
+	paused []pause
 	// requests are what the owner has asked of the Body, and keeps asking until it is done.
 	requests []func() error
+}
+
+// pause says since when a host has been stopped.
+type pause struct {
+	host  string
+	since time.Duration
 }
 
 // takesEffect is ample time for a host to read new conditions.
@@ -91,7 +98,12 @@ func (e *episode) heal() (err error) {
 	for _, i := range e.random.Perm(len(members)) {
 		err = errors.Join(err, members[i].Revive(e.ctx))
 	}
-	e.out, e.sides, e.undo, e.unsure = nil, nil, nil, false
+	for _, p := range e.paused {
+		if e.Commands {
+			e.doors.Paused(p.host, p.since, lab.Now())
+		}
+	}
+	e.out, e.sides, e.undo, e.paused, e.unsure = nil, nil, nil, nil, false
 	if err != nil {
 		return err
 	}

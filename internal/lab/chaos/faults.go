@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 )
 
@@ -106,7 +107,13 @@ func signal(s syscall.Signal) func(*hosts.Member) error {
 
 func (e *episode) kill() error { return e.lose("kill", e.shuffled()[:1], kill) }
 
-func (e *episode) pause() error { return e.lose("pause", e.shuffled()[:1], signal(syscall.SIGSTOP)) }
+func (e *episode) pause() error {
+	return e.lose("pause", e.shuffled()[:1], func(m *hosts.Member) error {
+		m.Signal(syscall.SIGSTOP)
+		e.paused = append(e.paused, pause{m.Name, lab.Now()})
+		return nil
+	})
+}
 
 func (e *episode) term() error {
 	e.unsure = true

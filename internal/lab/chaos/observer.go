@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/commands"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
@@ -27,6 +28,8 @@ type observer struct {
 	checker *history.Checker
 	token   string
 	load    *lab.Load
+	// doors is nil unless commands are checked.
+	doors *commands.Home
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -178,7 +181,8 @@ func (o *observer) tap(from, to string) {
 func (o *observer) expectNoError(d bodyline.Delivery) {
 	var failure record.Failure
 	_ = json.Unmarshal(d.Value, &failure) // An entry that cannot be read has no excuse.
-	if failure.Component == record.BrokerName && mqttmodel.Excuses(failure.Cause) || o.refusals.accountsFor(failure) {
+	if failure.Component == record.BrokerName && (o.doors != nil && o.doors.TakeReport(failure.Cause) || mqttmodel.Excuses(failure.Cause)) ||
+		o.refusals.accountsFor(failure) {
 		return
 	}
 	o.checker.Report(history.WrongResult, "a component failed: %.300s", d.Value)

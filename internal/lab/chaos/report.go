@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/commands"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -27,7 +28,8 @@ type Report struct {
 	// Footprint has the greatest figures of each third of the run. They are flat if the last is like the second.
 	Footprint []Footprint `json:"footprint,omitempty"`
 	// MQTT is how many messages each MQTT device had acknowledged at least.
-	MQTT int `json:"mqtt_acknowledged,omitempty"`
+	MQTT     int             `json:"mqtt_acknowledged,omitempty"`
+	Commands *commands.Tally `json:"commands,omitempty"`
 	history.Summary
 
 	began   time.Duration
@@ -97,6 +99,9 @@ func (r *Report) String() string {
 	}
 	if r.MQTT > 0 {
 		t.Row("mqtt", "each device had at least %d messages acknowledged", r.MQTT)
+	}
+	if c := r.Commands; c != nil {
+		t.Row("commands", "%d acknowledged; of their copies, %d acted and %d were reported", c.Acknowledged, c.Acted, c.Quoted+c.NamedAtQoS0)
 	}
 	t.Verdict(r.Summary)
 	return t.String()

@@ -32,6 +32,7 @@ const (
 	SlowRecovery Rule = "slow-recovery" // an output did not flow again in time
 	EffectTwice  Rule = "effect-twice"  // an effect that is not repeatable was repeated
 	EffectLost   Rule = "effect-lost"   // an effect was neither done nor reported in doubt
+	LateCommand  Rule = "late-command"  // a command reached its device after its expiry
 	ReadingLost  Rule = "reading-lost"  // a source's reading neither arrived nor was reported lost
 	StaleRead    Rule = "stale-read"    // a read showed an older value than one that was confirmed before it began
 	Intruder     Rule = "intruder"      // someone outside the Body was listened to
