@@ -37,6 +37,8 @@ type Facts struct {
 	DownFrom view.Noted
 	// Full is set while the Body stores all that its limit allows, or that its disks have room for.
 	Full bool
+	// ErrorsCrowded is set while the error stream has no room to spare for the broker.
+	ErrorsCrowded bool
 	// Credit, unless 0, is how many bytes of steps may be unsaved. One step stays near that.
 	Credit int
 }
@@ -101,7 +103,7 @@ type Broker struct {
 	// ready holds the sessions that have something to do, and changed those that the step must store.
 	ready, changed  []*session
 	reports, missed []string
-	unsure          []int
+	unsure, quoting []int
 	// timersDue is when the first session's timer is, and stepDue when what has changed must go to the log.
 	timersDue, stepDue time.Duration
 	// pulseDue is when keepPulse next has work, and missedPulse when an earlier broker's was due.
@@ -258,8 +260,8 @@ func (b *Broker) cut() *Proposal {
 	stored, moved := b.store.bytes, b.movedNow
 	b.cutBytes = stored
 	writes, keys := b.store.cut()
-	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports, Missed: b.missed, Unsure: b.unsure}
-	b.changed, b.reports, b.missed, b.unsure, b.stepDue, b.unhurried, b.movedNow = nil, nil, nil, nil, timing.Never, 0, 0
+	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports, Missed: b.missed, Unsure: b.unsure, Quoting: b.quoting}
+	b.changed, b.reports, b.missed, b.unsure, b.quoting, b.stepDue, b.unhurried, b.movedNow = nil, nil, nil, nil, nil, timing.Never, 0, 0
 	defer wire.GiveBack(writes)
 	defer wire.GiveBack(b.cutPorts(&step))
 	awaits := len(step.Feeds) > 0 && len(step.Takes) == 0

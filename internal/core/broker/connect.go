@@ -54,7 +54,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	}
 	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s
 	s.unwritten, s.unsure, s.duplicate, s.movedAt, s.resubscribeBy = 0, 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
-	s.debt, s.latest = debt{}, sending{}
+	s.debt, s.latest, s.pastRepeats = debt{}, sending{}, false
 	s.oweAll()
 	b.noteWill(s)
 	b.greetNewcomer(s)
@@ -224,13 +224,13 @@ func (b *Broker) discard(s *session) {
 		}
 		if s.flight.count > 0 {
 			if it, _ := s.flight.front(); s.stages[0]&^owed == sent && (!mayPassOn(&it, s.stages[0]) || !b.bequeath(s, &it)) {
-				b.abandon(s, &it)
+				b.abandon(s, &it, commandInDoubt)
 			}
 			s.popFlight()
 			continue
 		}
 		if it, _ := s.waiting.front(); it.replay == "" && !b.bequeath(s, &it) {
-			b.abandon(s, &it)
+			b.abandon(s, &it, commandDropped)
 		}
 		s.waiting.pop()
 	}
@@ -239,9 +239,9 @@ func (b *Broker) discard(s *session) {
 }
 
 // abandon gives up an item of an ended session. A client that ends its own session has asked for that. But one that
-// was lost with its host has not, nor has a component, and a message for a group was meant for someone, so those are reported.
-func (b *Broker) abandon(s *session, it *item) {
-	if s.Stranded || it.id < s.Kept || s.Port != nil || it.group != "" {
-		b.drop(s, "for it, because its session ended before it had confirmed them")
+// was lost with its host has not, nor has a component, and a command or a message for a group was meant for someone, so those are reported.
+func (b *Broker) abandon(s *session, it *item, kind dropKind) {
+	if s.Stranded || it.id < s.Kept || s.Port != nil || it.group != "" || it.commanded {
+		b.dropItem(s, it, kind, "its session ended before it had confirmed them")
 	}
 }

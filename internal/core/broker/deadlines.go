@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -39,24 +38,15 @@ var lapseCauses = [...]string{
 	brokerlink.BehindRecalled: "they had an expiry, and its connection was reset for an earlier one that had passed its own",
 }
 
-// dropQuoting is for a delivery whose value the owner must learn. A message without a topic is not known.
-func (b *Broker) dropQuoting(s *session, message brokerlink.Message, kind dropKind, cause string) {
-	if message.Topic == "" {
-		b.drop(s, "for it, because "+cause)
-	} else {
-		b.dropAs(s, kind, fmt.Sprintf("for it, the last %.100q to %.200q, because %s", message.Payload, message.Topic, cause))
-	}
-}
-
 // takeLapse ends a delivery that its listener has given up, as if it had expired in the queue.
 func (b *Broker) takeLapse(s *session, e brokerlink.Event) bool {
 	lapse, ok := brokerlink.ReadLapse(e.Body)
 	if ok && (lapse.Commanded || lapse.Cause == brokerlink.BehindRecalled) {
-		kind := plainDrop
+		kind := commandDropped
 		if lapse.Cause == brokerlink.Recalled {
 			kind = commandInDoubt
 		}
-		b.dropQuoting(s, lapse.Message, kind, lapseCauses[lapse.Cause])
+		b.dropCommand(s, lapse.Message, kind, "for it", lapseCauses[lapse.Cause])
 	}
 	b.repay(s, lapse.Weight)
 	if b.wakeIfOwed(s); lapse.Held {

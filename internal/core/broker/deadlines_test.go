@@ -223,12 +223,8 @@ func TestACommandInDoubtIsReportedApartFromThoseThatWereDropped(t *testing.T) {
 }
 
 func TestEachOfSeveralExpiredCommandsIsQuoted(t *testing.T) {
-	const unquoted = "no report quotes the second command"
-	if known.Bug(t, unquoted) {
-		return
-	}
 	if got := lapseThree(t, brokerlink.Unwritten, brokerlink.Unwritten, brokerlink.Unwritten); !strings.Contains(got, `"open"`) {
-		t.Errorf("%s:\n%s", unquoted, got)
+		t.Errorf("no report quotes the second command:\n%s", got)
 	}
 }
 

@@ -60,7 +60,7 @@ func (b *Broker) advance(s *session) bool {
 	case b.lapsed(s, &it), it.replay != "" && it.id < s.Renewed:
 	case it.group != "" && b.isTooLate(s, &it):
 		if !b.bequeath(s, &it) {
-			b.drop(s, lateCause)
+			b.dropItem(s, &it, commandDropped, stayedAway)
 		}
 	case !b.hasRoom(s, it.qos):
 		return false
@@ -120,7 +120,7 @@ func (b *Broker) repeat(s *session, position int, it *item) bool {
 	next := done
 	switch {
 	case it.commanded && b.expired(it):
-		if b.dropQuoting(s, b.messageIn(it), commandInDoubt, "they passed their mqtt_out's expiry unconfirmed; it may have got them"); it.qos == 2 {
+		if b.dropItem(s, it, commandInDoubt, "they passed their mqtt_out's expiry unconfirmed; it may have got them"); it.qos == 2 {
 			b.reply(s, brokerlink.PubRel, s.packetAt(position)) // It may be holding the identifier.
 			next = released
 		}

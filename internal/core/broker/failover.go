@@ -89,21 +89,14 @@ func (b *Broker) reportUnsure(s *session) {
 	}
 }
 
-const (
-	unconfirmed      = "it had not confirmed them and came back with a clean session; it may have got them"
-	unconfirmedCause = "for it, because " + unconfirmed
-)
+const unconfirmed = "it had not confirmed them and came back with a clean session; it may have got them"
 
 // renew makes a stranded session look like a clean one, but keeps the messages that it has not been sent.
 // Its client has forgotten the others, and could not tell a repeat.
 func (b *Broker) renew(s *session) renewal {
 	for i, it := range s.flight.all() {
 		if st := s.stages[i]; st&^owed == sent && (!mayPassOn(&it, st) || !b.bequeath(s, &it)) {
-			if it.commanded {
-				b.dropQuoting(s, b.messageIn(&it), commandInDoubt, unconfirmed)
-			} else {
-				b.drop(s, unconfirmedCause)
-			}
+			b.dropItem(s, &it, commandInDoubt, unconfirmed)
 		}
 		s.setStage(i, done)
 	}
@@ -190,7 +183,7 @@ func (b *Broker) giveUpKept(s *session, it *item) bool {
 		return false
 	}
 	if !b.bequeath(s, it) {
-		b.drop(s, "for it, because it did not subscribe to them again after its host was lost")
+		b.dropItem(s, it, commandDropped, "it did not subscribe to them again after its host was lost")
 	}
 	return true
 }

@@ -95,7 +95,7 @@ func TestCommandsWaitForADeviceThatAFailoverHasCutOff(t *testing.T) {
 			source.publish(message{Topic: "former"}, "unheard")
 			back.expect()
 			const dropped = `client "lamp": dropped 1 message `
-			lost, sent, unwanted := lostWith(`client "lamp"`), dropped+unconfirmedCause, dropped+"for it, because it did not subscribe to them again after its host was lost"
+			lost, sent, unwanted := lostWith(`client "lamp"`), dropped+"for it, because "+unconfirmed, dropped+"for it, because it did not subscribe to them again after its host was lost"
 			if r.wait(time.Minute); wait == 0 {
 				source.expect("state=online q0")
 				r.expectReports(sent, unwanted, lost)

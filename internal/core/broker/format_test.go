@@ -43,6 +43,9 @@ func fillEveryTable(r *rig) {
 	}
 	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
 	m := r.client(meter)
+	if r.facts.View.Version >= backstopSince {
+		m.confirm()
+	}
 	for range trailPage {
 		m.publish(message{Topic: "unheard", QoS: 1}, "fills a page")
 	}

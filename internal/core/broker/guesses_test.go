@@ -55,7 +55,7 @@ func TestAfterAFailoverACleanSessionGetsNothingThatWasSentOrThatPassesForRetaine
 	source.publish(message{Topic: "mode", QoS: 1, Retain: true}, "third")
 	r.settle()
 	r.client(panel, filter{Text: "+", QoS: 1}).expect("mode=second q1", "mode=third q1", "mode=third q1 retained")
-	r.expectReports(`client "panel": dropped 2 messages ` + unconfirmedCause)
+	r.expectReports(`client "panel": dropped 2 messages for it, because ` + unconfirmed)
 }
 
 func TestDevicesThatShareAWillEachGetIt(t *testing.T) {

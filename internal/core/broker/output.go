@@ -125,11 +125,9 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 	case chunk.First <= b.program.Metadata().Flows[s.Port.stream].Doubtful: // These were too many for the release to put in doubt.
 		b.drop(s, "from it, because the Body that this one was recovered from may have published them")
 	case p.expiry > 0 && age > p.expiry:
-		b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because it expired: it waited %v, and its expiry is %v",
-			message.Payload, message.Topic, age.Round(time.Millisecond), p.expiry))
+		b.dropCommand(s, message, commandDropped, "from it", fmt.Sprintf("it expired: it waited %v, and its expiry is %v", age.Round(time.Millisecond), p.expiry))
 	case p.expiry > 0 && !sure:
-		b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because it expired: it waited through an outage whose length no calendar has shown",
-			message.Payload, message.Topic))
+		b.dropCommand(s, message, commandDropped, "from it", "it expired: it waited through an outage whose length no calendar has shown")
 	default:
 		if p.deadline = (view.Noted{}); p.expiry > 0 {
 			p.deadline = born // in its epoch, since an outage may yet prove to have been longer

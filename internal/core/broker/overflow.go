@@ -7,7 +7,7 @@ import (
 // A session never goes on after it has lost an acknowledged message for want of room. It takes no more, delivers what came before
 // the gap, and ends. That is the only way in which MQTT can tell a client of a gap. See journal/bugs/broker-drops-on-a-full-disk.md.
 
-const overflowCause = "for it, because its queue is full; its session will end once it has read the earlier ones"
+const overflowCause = "its queue is full; its session will end once it has read the earlier ones"
 
 // overflow drops an item that is past a session's own part.
 func (b *Broker) overflow(s *session, it *item) {
@@ -15,9 +15,9 @@ func (b *Broker) overflow(s *session, it *item) {
 		b.closeQueue(s)
 	}
 	if s.Overflowed {
-		b.drop(s, overflowCause)
+		b.dropItem(s, it, commandDropped, overflowCause)
 	} else {
-		b.drop(s, "for it, because its queue is full")
+		b.dropItem(s, it, commandDropped, "its queue is full")
 	}
 }
 
@@ -68,7 +68,7 @@ func (b *Broker) reclaim(s *session) {
 		b.closeQueue(s)
 		for i := range last {
 			if it := &last[i]; it.replay == "" && !b.passOn(s, it) {
-				b.drop(s, overflowCause)
+				b.dropItem(s, it, commandDropped, overflowCause)
 			}
 		}
 		s.waiting.cutLastPage(last)

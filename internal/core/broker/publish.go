@@ -152,21 +152,22 @@ func (b *Broker) publishAfter(wait time.Duration, from *session, message *broker
 	it.waited = wait
 	if wait > 0 && b.expired(&it) { // The wait is only the most that it can have been.
 		refuse(0, "it may have waited longer than its expiry on its way to the broker")
-	} else {
-		b.route(from, message, &it)
+	} else if heard := b.route(from, message, &it); !heard && it.commanded && !message.Retain {
+		b.dropCommand(from, *message, commandUnheard, "from it", "nobody was subscribed to hear them")
 	}
 	return brokerlink.Success
 }
 
 // route gives each session that subscribes one copy, at the highest QoS of its filters, and each group one more.
-// An input of the program never gets a second.
-func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
+// An input of the program never gets a second. It reports whether any session was there to take it.
+func (b *Broker) route(from *session, message *brokerlink.Message, it *item) (heard bool) {
 	blank := *it
 	blank.qos = 0
 	var groups []*group
 	inputs := 0
 	b.eachReceiver(from, message, true, func(sub *subscription, g *group) {
 		s := sub.session
+		heard = heard || b.wants(s, sub.qosOf(message))
 		if g != nil && message.Retain {
 			groups = append(groups, g)
 		}
@@ -197,6 +198,7 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 		s.match, b.matched[i] = item{}, nil
 	}
 	b.matched = b.matched[:0]
+	return heard
 }
 
 // eachReceiver visits the subscriptions that get a message, each with its group if it has one. Groups move on only if it is to be sent.

@@ -44,9 +44,10 @@ type probe struct {
 	then backstop
 }
 
-// expectReply follows the order for such a packet.
+// expectReply follows the order for such a packet. A client may send its repeats in turn, and reply meanwhile.
+// Only a new message shows that it has come to their end. See journal/bugs/repeats-in-turn-pass-for-new.md.
 func (b *Broker) expectReply(s *session, kind brokerlink.EventKind, packet uint16) {
-	if s.probe.replyKind == 0 {
+	if s.probe.replyKind == 0 && s.pastRepeats {
 		s.probe = probe{kind, packet, backstop{b.now(), true}}
 	}
 }
@@ -78,12 +79,13 @@ type sending struct {
 
 // ageOnEntry is that of the message above QoS 0 that is in hand.
 func (b *Broker) ageOnEntry(s *session, packet uint16) time.Duration {
-	if s.duplicate != packet {
+	if s.pastRepeats = s.duplicate != packet; s.pastRepeats {
 		s.latest = sending{packet, b.at(b.facts.Now - b.heardAfter)}
 		b.noteUnanswered(s, s.latest.at)
 		return b.heardAfter
 	}
 	from := s.backstop.at
+	s.probe = probe{}
 	if s.latest.packet == packet { // The client took that identifier then, so it has no older message under it.
 		from = s.latest.at
 	}

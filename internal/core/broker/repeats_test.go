@@ -407,3 +407,31 @@ func TestRepeatsThatBreakOffBehindANewMessageKeepTheirAge(t *testing.T) {
 	r.settle()
 	r.expectCommand(3, "open", "door=open q0 for 68s")
 }
+
+// MQTT.js sends its repeats one at a time, each once the last is finished. See journal/bugs/repeats-in-turn-pass-for-new.md.
+func TestAReplyAmidAClientsRepeatsDoesNotRenewTheRest(t *testing.T) {
+	for name, reply := range map[string]func(r *rig, phone *conn){
+		"the release of a repeat": func(r *rig, phone *conn) {
+			phone.send(brokerlink.Duplicate, 999, nil)
+			phone.confirm()
+		},
+		"the acknowledgement of a delivery": func(r *rig, phone *conn) {
+			r.client(hello{Client: "clock"}).publish(message{Topic: "time", QoS: 1}, "noon")
+			phone.expect("time=noon q1")
+			r.settle()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.hosts[0].phone().quit(0)
+			r.wait(time.Hour)
+			phone := r.client(lasting("phone"), filter{Text: "time", QoS: 1})
+			reply(r, phone)
+			lock := r.client(hello{Client: "lock"}, filter{Text: "door"})
+			phone.send(brokerlink.Duplicate, 1, nil)
+			phone.publish(message{Topic: "door", QoS: 1, Lifetime: 100}, "unlock")
+			lock.expect()
+			r.expectReports(expiredRepeat)
+		})
+	}
+}

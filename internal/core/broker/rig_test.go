@@ -45,10 +45,12 @@ type rig struct {
 	stored, others  int64
 	lagging         bool
 	reports, missed []string
-	facts           Facts
-	broker          *Broker
-	unsaved         []*Proposal
-	hosts           []*host
+	// quoting counts the reports that the error stream must keep.
+	quoting int
+	facts   Facts
+	broker  *Broker
+	unsaved []*Proposal
+	hosts   []*host
 	// written has every key that may get no other value.
 	written map[tableKey]bool
 }
@@ -219,7 +221,7 @@ func (r *rig) commit() bool {
 		}
 	})
 	r.unsaved, r.stored, r.reports = r.unsaved[1:], step.Stored, append(r.reports, step.Reports...)
-	r.missed = append(r.missed, step.Missed...)
+	r.missed, r.quoting = append(r.missed, step.Missed...), r.quoting+len(step.Quoting)
 	r.facts.Index++
 	first.Saved()
 	return true

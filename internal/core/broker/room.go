@@ -187,7 +187,7 @@ func (b *Broker) enqueue(s *session, it *item) {
 		return
 	case s.Port != nil && s.standsForRetained(it): // It could make a client's session overflow.
 	case space == bodyIsFull && it.qos == 0:
-		b.drop(s, "for it, because the Body has no room for more")
+		b.dropItem(s, it, commandDropped, "the Body has no room for more")
 		return
 	}
 	if s.waiting.count == 0 {

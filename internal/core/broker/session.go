@@ -113,13 +113,14 @@ type session struct {
 	probe  probe
 	// latest is the last new message above QoS 0 that this leader has had from its connection.
 	latest sending
+	// pastRepeats is set if no repeat has followed that.
+	pastRepeats bool
 	// oldReceipts are those of the Body that this one was recovered from.
 	oldReceipts []receipt
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
 	outstanding, owed int
 
-	// unreportedKind is that of the drops that are in no report yet.
-	unreportedKind dropKind
+	gathering gathering
 	// due is when the session's first timer is, and quietUntil when its next report may be made.
 	due, quietUntil time.Duration
 	// yieldBy is when a Successor stops waiting, and resubscribeBy when Dormant subscriptions end.

@@ -83,19 +83,19 @@ func (b *Broker) sweepQueue(s *session) {
 	}
 }
 
-const lateCause = "for it, because it stayed away for over a minute after its host was lost"
+const stayedAway = "it stayed away for over a minute after its host was lost"
 
 // lapsed reports whether a queued item has expired. The owner hears of that unless its publisher asked for it.
 func (b *Broker) lapsed(s *session, it *item) bool {
 	if b.isStale(s, it) {
-		b.drop(s, lateCause)
+		b.dropItem(s, it, commandDropped, stayedAway)
 		return true
 	}
 	if !b.expired(it) {
 		return false
 	}
 	if it.commanded {
-		b.dropQuoting(s, b.messageIn(it), plainDrop, "they waited longer than their mqtt_out's expiry")
+		b.dropItem(s, it, commandDropped, "they waited longer than their mqtt_out's expiry")
 	}
 	return true
 }

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -126,61 +125,4 @@ func (b *Broker) hasPassed(s *session, seconds uint32) bool {
 	}
 	b.setTimer(s, b.facts.Now+left)
 	return false
-}
-
-// Drops of different kinds never share a report, which has only the last cause.
-type dropKind uint8
-
-const (
-	// inheritedDrop stands for those of an earlier leader, since kinds are not stored.
-	inheritedDrop dropKind = iota
-	plainDrop
-	// commandInDoubt quotes a value that may have arrived.
-	commandInDoubt
-)
-
-// drop counts a message that a session has lost or was refused. The cause goes on from "dropped 3 messages".
-func (b *Broker) drop(s *session, cause string) { b.dropAs(s, plainDrop, cause) }
-
-func (b *Broker) dropAs(s *session, kind dropKind, cause string) {
-	if kind != s.unreportedKind {
-		b.report(s)
-	}
-	if s.unreported == 0 {
-		b.wake(s)
-	}
-	s.dropped, s.unreported, s.cause, s.unreportedKind = s.dropped+1, s.unreported+1, cause, kind
-	b.touch(s)
-}
-
-// report tells the owner of a session's drops, in the same step that marks them as told.
-func (b *Broker) report(s *session) {
-	if s.unreported == 0 {
-		return
-	}
-	b.reports = append(b.reports, fmt.Sprintf("%s: dropped %s %s", s.describe(), messages(s.unreported), s.cause))
-	s.unreported, s.cause, s.quietUntil = 0, "", b.facts.Now+reportGap
-	b.touch(s)
-	b.hurry()
-}
-
-func messages[N int | uint64](count N) string {
-	if count == 1 {
-		return "1 message"
-	}
-	return fmt.Sprintf("%d messages", count)
-}
-
-func (s *session) describe() string {
-	if s.Port != nil {
-		return "component " + s.Client
-	}
-	return describeClient(&s.Hello)
-}
-
-func describeClient(hello *brokerlink.Hello) string {
-	if hello.User != Anonymous {
-		return fmt.Sprintf("client %.100q of user %q", hello.Client, hello.User)
-	}
-	return fmt.Sprintf("client %.100q", hello.Client)
 }

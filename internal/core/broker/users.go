@@ -113,6 +113,6 @@ func (b *Broker) mayStillRead(s *session, it *item) bool {
 	if b.mayRead(s, message.Topic) {
 		return true
 	}
-	b.drop(s, "for it, because its user may no longer read the topic")
+	b.dropItem(s, it, commandDropped, "its user may no longer read the topic")
 	return false
 }

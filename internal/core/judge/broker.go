@@ -16,7 +16,7 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	if !ok || !b.fitsProgram(&step) {
 		return record.ErrMalformed
 	}
-	if rejection := b.checkVersion(record.BrokerStep{Feeds: step.Feeds, Missed: step.Missed, Unsure: step.Unsure}); rejection != nil {
+	if rejection := b.checkVersion(record.BrokerStep{Feeds: step.Feeds, Missed: step.Missed, Unsure: step.Unsure, Quoting: step.Quoting}); rejection != nil {
 		return rejection
 	}
 	b.shelf.WriteBroker(step)
@@ -33,6 +33,9 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	for i, report := range step.Reports {
 		if failure := (&record.Failure{Component: record.BrokerName, Cause: report}); slices.Contains(step.Unsure, i) {
 			b.noteUnsure(failure)
+		} else if _, quoting := slices.BinarySearch(step.Quoting, i); quoting {
+			b.keepRefusal(failure)
+			b.countRefusal(failure)
 		} else {
 			b.noteRefusal(failure)
 		}

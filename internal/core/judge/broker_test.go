@@ -94,3 +94,16 @@ func TestTheValuesOfAFeedKeepTheirOwnTimes(t *testing.T) {
 		t.Error("an earlier version took gaps")
 	}
 }
+
+// See journal/bugs/commands-vanish-unreported.md.
+func TestReportsThatQuoteValuesAreKeptHoweverManyCameBefore(t *testing.T) {
+	b, _ := withAnInput(t)
+	step := record.BrokerStep{Reports: append(slices.Repeat([]string{"counted"}, 2*KeptRefusals), "quoting", "unsure"), Quoting: []int{2 * KeptRefusals}, Unsure: []int{2*KeptRefusals + 1}}
+	if _, rejection := b.Judge(1, step.Record()); rejection != nil || b.Flows[graph.ErrorStream].Head != KeptRefusals+1 {
+		t.Errorf("the error stream has %d reports (%v)", b.Flows[graph.ErrorStream].Head, rejection)
+	}
+	b.View.Version = 6
+	if _, rejection := b.Judge(2, step.Record()); rejection == nil {
+		t.Error("a Body at version 6 takes such a report")
+	}
+}

@@ -21,17 +21,24 @@ func (b *Metadata) noteRefusal(refusal *record.Failure) {
 		}
 	}
 	if earlier < KeptRefusals {
-		b.AppendValues(graph.ErrorStream, wire.AppendBytes(nil, wire.MustJSON(refusal)))
-		b.hearFailure(refusal.Component, refusal.Cause)
+		b.keepRefusal(refusal)
 	}
+	b.countRefusal(refusal)
+}
+
+func (b *Metadata) keepRefusal(refusal *record.Failure) {
+	b.AppendValues(graph.ErrorStream, wire.AppendBytes(nil, wire.MustJSON(refusal)))
+	b.hearFailure(refusal.Component, refusal.Cause)
+}
+
+func (b *Metadata) countRefusal(refusal *record.Failure) {
 	b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: refusal.Component, Count: 1, Cause: record.Clip(refusal.Cause), Since: b.Time})
 }
 
 // noteUnsure reports what may have been lost. That raises no trouble, so nobody dismisses it, and what bounds it is the error stream's reader.
 func (b *Metadata) noteUnsure(report *record.Failure) {
 	if b.Flows[graph.ErrorStream].Head-b.Gone(graph.ErrorStream) < KeptRefusals {
-		b.AppendValues(graph.ErrorStream, wire.AppendBytes(nil, wire.MustJSON(report)))
-		b.hearFailure(report.Component, report.Cause)
+		b.keepRefusal(report)
 	}
 	b.noteMissed(report.Component, record.Clip(report.Cause))
 }

@@ -39,7 +39,7 @@ func (l *Leader) brokerFacts() broker.Facts {
 	proposed := max(l.saved.Index, l.member.Replica.Last().Index) + uint64(len(l.waiters)) // Each unsaved entry has a waiter.
 	return broker.Facts{
 		Now: l.member.Now, Time: now, Stamp: l.speculative.LastTurn.After(stamp), View: l.speculative.View,
-		Index: l.saved.Index, Full: l.storage.Full(), Credit: l.brokerCredit.window.Size(),
+		Index: l.saved.Index, Full: l.storage.Full(), ErrorsCrowded: l.storage.ErrorsCrowded(), Credit: l.brokerCredit.window.Size(),
 		Proposed: brokerlink.Place{Term: l.term, Index: proposed}, DownFrom: l.speculative.DownFrom(), Moment: l.moment(),
 	}
 }

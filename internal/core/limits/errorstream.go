@@ -9,10 +9,15 @@ const (
 	leastErrorBytes = 64 << 10
 )
 
+func (s *Storage) errorBound() int64 { return max(s.limit.bytes/errorShare, leastErrorBytes) }
+
+// ErrorsCrowded reports whether the error stream is half full. The broker cannot be paused, so it leaves the rest to the components.
+func (s *Storage) ErrorsCrowded() bool { return s.failures >= s.errorBound()/2 }
+
 // reviewErrors decides who must wait, now that so many bytes of failures are unread.
 // The components that go on can add no more than 1/blameShare of the bound between them.
 func (r review) reviewErrors(unread int64) {
-	bound := max(r.limit.bytes/errorShare, leastErrorBytes)
+	bound := r.errorBound()
 	r.flooding, r.headroom = nil, min(r.headroom, max(bound-unread, bound/blameShare))
 	if unread < bound {
 		return

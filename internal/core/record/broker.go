@@ -40,6 +40,8 @@ type BrokerStep struct {
 	Missed []string `since:"5"`
 	// Unsure has, in order, the positions of the Reports that know of no loss, and only cannot rule one out.
 	Unsure []int `since:"6"`
+	// Quoting has, in order, those of other Reports that have the only copy of a value, and so are never just counted.
+	Quoting []int `since:"7"`
 }
 
 // BrokerFeed adds values to the inbox of a component that uses the broker.
@@ -103,10 +105,12 @@ func (s *BrokerStep) Record() []byte {
 		size += len(feed.Values) + len(feed.Gaps) + 20
 	}
 	rec := wire.AppendInt(append(make([]byte, 0, size), KindBrokerStep), s.Stored)
-	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)+len(s.Unsure)))
+	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)+len(s.Unsure)+2*len(s.Quoting)))
 	for i, report := range s.Reports {
 		if slices.Contains(s.Unsure, i) {
 			rec = wire.AppendBytes(rec, "") // which is no report
+		} else if _, quoting := slices.BinarySearch(s.Quoting, i); quoting {
+			rec = wire.AppendBytes(wire.AppendBytes(rec, ""), "")
 		}
 		rec = wire.AppendBytes(rec, report)
 	}
@@ -145,6 +149,8 @@ func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 	for range r.Count() {
 		if report := r.Bytes(); len(report) > 0 {
 			s.Reports = append(s.Reports, string(report))
+		} else if last := len(s.Unsure) - 1; last >= 0 && s.Unsure[last] == len(s.Reports) {
+			s.Unsure, s.Quoting = s.Unsure[:last], append(s.Quoting, len(s.Reports))
 		} else {
 			s.Unsure = append(s.Unsure, len(s.Reports))
 		}

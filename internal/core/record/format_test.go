@@ -44,6 +44,7 @@ func TestNoBinaryEncodingChanges(t *testing.T) {
 		"dated feed":     {(&BrokerStep{Feeds: []BrokerFeed{{4, 1, []byte{0}, 7, 0, nil}}}).Record(), "0b0000000104010100000e"},
 		"aged feed":      {(&BrokerStep{Feeds: []BrokerFeed{{4, 1, []byte{0}, 7, 3, nil}}, Missed: []string{"m"}}).Record(), "0b0000000104010100000e016d0006"},
 		"feed with gaps": {(&BrokerStep{Feeds: []BrokerFeed{{4, 2, []byte{0, 0}, 7, 0, []byte{8}}}}).Record(), "0b000000010402020000000e00000108"},
+		"reports":        {(&BrokerStep{Reports: []string{"u", "q"}, Unsure: []int{0}, Quoting: []int{1}}).Record(), "0b000005000175000001710000"},
 		"stamp":          {Stamp(7), "0c0e"},
 		"chunk":          {Chunk{First: 1, Count: 1, Epoch: 2, Member: 3, Time: 4, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), "0100010902050600010102030401"},
 	} {
