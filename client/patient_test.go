@@ -101,3 +101,37 @@ func TestOnlyAQuestionOrAnInviteMovesOnFromAHostThatFallsAsleep(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/invite-made-without-doubt.md.
+func TestAnInviteThatWentUnansweredFailsAsUnsure(t *testing.T) {
+	first, firstKey := newHostKey(t)
+	other, othersKey := newHostKey(t)
+	const refusal = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n" + `{"error":{"code":"rejected","reason":"no"}}`
+	for _, answer := range []string{refusal, ""} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newClient(Options{Token: "token", Dial: func(_ context.Context, addr string) (net.Conn, error) {
+				near, far := net.Pipe()
+				go func() {
+					defer far.Close()
+					certificate := map[string]tls.Certificate{"first:1": first, "other:1": other}[addr]
+					secure := tls.Server(far, &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
+					if _, err := secure.Read(make([]byte, 4096)); err == nil && addr == "other:1" {
+						_, _ = secure.Write([]byte(answer)) // the client fails too
+					}
+				}()
+				if addr == "other:1" && answer == "" {
+					near.Close()
+					return nil, syscall.ECONNREFUSED
+				}
+				return near, nil
+			}})
+			defer c.Close()
+			c.home = target{addr: "first:1", key: firstKey}
+			c.learn([]api.Contact{{Key: othersKey, Addrs: []string{"other:1"}}})
+			_, err := c.Invite(t.Context(), 0)
+			if failure, _ := errors.AsType[*api.Error](err); failure == nil || !failure.Unsure || answer != "" && failure.Reason != "no" {
+				t.Errorf("the invite ended with %#v", err)
+			}
+		})
+	}
+}

@@ -49,8 +49,15 @@ func decodeInto(result any) func(io.Reader) error {
 	return func(r io.Reader) error { return json.NewDecoder(r).Decode(result) }
 }
 
-// request asks one member after another, for as long as each is sure that it did nothing.
-func (c *Client) request(ctx context.Context, who reach, method, path string, message any, read func(io.Reader) error) error {
+// request asks one member after another, for as long as each is sure that it did nothing, or the request is repeatable.
+func (c *Client) request(ctx context.Context, who reach, method, path string, message any, read func(io.Reader) error) (err error) {
+	unsure := false
+	defer func() {
+		if failure, _ := errors.AsType[*api.Error](err); unsure && err != nil {
+			doubted := *cmp.Or(failure, api.Errorf(service.Unavailable, "%v", err))
+			doubted.Unsure, err = true, &doubted
+		}
+	}()
 	if c.noBody != nil && who != hostItself {
 		return c.noBody
 	}
@@ -80,9 +87,10 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		impatient := repeatable(method, path) && len(others) > 0
 		err = c.requestOn(ctx, conn, impatient, method, path, content, read)
 		var failure *api.Error
-		if !errors.As(err, &failure) || failure.Unsure {
+		if !errors.As(err, &failure) || failure.Unsure && (!impatient || path != invitePath) {
 			return err
 		}
+		unsure = unsure || failure.Unsure
 		if failure.Case == service.Abandoned { // The host has woken, and could not tell that this client still waits.
 			continue
 		}
@@ -101,6 +109,12 @@ const invitePath = "/v1/invite"
 
 // repeatable is so for a question, and for an invite: one whose code nobody has received lets nobody in, and expires.
 func repeatable(method, path string) bool { return method == http.MethodGet || path == invitePath }
+
+// answer is the reader that a request is given.
+type answer struct {
+	io.Reader
+	header http.Header
+}
 
 type dialled struct {
 	net.Conn
@@ -170,12 +184,12 @@ func (c *Client) requestOn(ctx context.Context, conn dialled, impatient bool, me
 	}
 	if err != nil {
 		reason := fmt.Sprintf("no answer from %s: %v", conn.target.addr, cmp.Or(context.Cause(ctx), err))
-		return &api.Error{Code: service.Unavailable, Reason: reason, Unsure: !impatient && method != http.MethodGet}
+		return &api.Error{Code: service.Unavailable, Reason: reason, Unsure: method != http.MethodGet}
 	}
 	if read == nil {
 		return nil
 	}
-	if err := read(response.Body); err != nil {
+	if err := read(answer{response.Body, response.Header}); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil

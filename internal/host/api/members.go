@@ -52,7 +52,7 @@ func (s *Server) invite(r *Request) (any, error) {
 		return slices.ContainsFunc(v.Invites, func(saved view.Invite) bool { return saved.Secret == rec.Secret })
 	})
 	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && access.AsFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
-		return nil, api.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
+		return nil, access.WithDoubt(api.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name), access.AsFailure(err).Unsure)
 	}
 	v := r.Body.View()
 	return api.Invitation{
