@@ -75,3 +75,30 @@ func TestARevokedTokenCannotVouchWhereItsLeaderDiedBeforeTellingTheOther(t *test
 	a.Do("vouch")
 	a.Await("a majority", HasMajority)
 }
+
+// The others have only logged the revocation, and their links are too slow for them to elect before they can answer each other.
+func TestARevokedTokenCannotSetASecretBetweenTwoLeaders(t *testing.T) {
+	testkit.Long(t)
+	a, b, c := HoldersWithSums(t)
+	stolen := Issue(t, a.Dir, "owner")
+	a.Kill()
+	leader, follower := b, c
+	if b.Await("a leader", LedBy("b", "c")).Leader == "c" {
+		leader, follower = c, b
+	}
+	a.Run().Await("a margin", Whole)
+	if a.Await("a leader", HasMajority).Leader != leader.Name {
+		t.Fatal("the lead has moved")
+	}
+	for _, d := range []*Device{leader, follower, a} {
+		d.Impose("link", "200ms")
+	}
+	leader.Do("token", "revoke", "owner")
+	leader.Kill() // The news that it is saved has yet to leave.
+	const secret = `{"name": "door", "value": "sesame"}`
+	response := stolen.Open("POST /v1/secrets", secret)
+	if response.Body.Close(); response.StatusCode == 200 {
+		t.Error("the revoked token has set a secret")
+	}
+	a.Confined("honest", "--role", "owner").Expect("POST /v1/secrets", secret, 200, "")
+}

@@ -15,8 +15,17 @@ const canvassPause = 25 * time.Millisecond
 var errUnconfirmed = api.Errorf(body.Unavailable,
 	"this host cannot reach most of the holders, or cannot rule out what one has logged, so the credential may have been revoked; run the command on the host itself, with --dir")
 
-// Confirm checks ctx's caller against what the other members know. It is for requests that no leader judges,
-// since this member may have slept through a revocation. The host's own key needs no such check.
+// ConfirmWithLeader has the leader check ctx's caller, for a request that only this host carries out,
+// since this member may have missed a revocation. The host's own key needs no such check.
+func ConfirmWithLeader(ctx context.Context, b *host.Body) error {
+	if IsOperator(ctx, b) {
+		return nil
+	}
+	_, err := UpToDate(ctx, b)
+	return err
+}
+
+// Confirm is that for a vouch, which cannot wait for a leader. It asks the other members, who read their logs while one has rebooted.
 func Confirm(ctx context.Context, b *host.Body) error {
 	if IsOperator(ctx, b) {
 		return nil

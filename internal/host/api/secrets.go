@@ -21,7 +21,7 @@ func setSecret(r *Request) (any, error) {
 	if !r.Body.Allowance().Open && !access.IsOperator(r.Context(), r.Body) {
 		return nil, api.Errorf(api.Forbidden, "this host's operator decides what the Body may use there, and sets its secrets")
 	}
-	if err := access.Confirm(r.Context(), r.Body); err != nil {
+	if err := access.ConfirmWithLeader(r.Context(), r.Body); err != nil {
 		return nil, err
 	}
 	resources := r.Body.Resources()
