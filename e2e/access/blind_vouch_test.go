@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -26,16 +25,16 @@ func TestOnlyALiveTokenVouchesWhileTheBlindHolderHasTheLongerLog(t *testing.T) {
 
 // See journal/bugs/honest-token-cannot-vouch.md.
 func TestATokenVouchesWhileTheBlindHolderWithTheLongerLogHasRebootedToo(t *testing.T) {
-	if known.Bug(t, "the credential may have been revoked") {
-		return
-	}
+	testkit.Long(t)
 	server, pi, coop := WithRemote(t)
-	honest := pi.Confined("honest", "--role", "owner")
+	stolen, honest := pi.Confined("stolen", "--role", "owner"), pi.Confined("honest", "--role", "owner")
 	pi.Kill()
 	server.AwaitAway("pi")
+	server.Do("token", "revoke", "stolen")
 	SendNumbers(t, server.Dir, 4, 4)
 	KillTogether(server, coop)
 	coop.Reboot()
 	pi.Reboot().Await("a wait", WaitsFor("server"))
+	Expect(t, 1, "bodyline: this", "", "vouch", "--token", stolen.Token, "--addr", stolen.Host.Addrs[0])
 	Succeed(t, "vouch", "--token", honest.Token, "--addr", honest.Host.Addrs[0])
 }

@@ -273,7 +273,7 @@ func (r *Replica) pollVault() {
 		}
 		r.log.trim(upTo)
 	}
-	for r.node != nil && len(r.vault.asks) > 0 && r.atRest() {
+	for len(r.vault.asks) > 0 && (r.atRest() || r.node == nil && len(r.writes) == 0) {
 		next := r.vault.asks[0]
 		r.vault.asks = r.vault.asks[1:]
 		r.answerAsk(next)

@@ -119,7 +119,8 @@ func (r *Replica) Receive(from uint64, data []byte) {
 	if r.node == nil && r.skim.take(from, data) {
 		return
 	}
-	if r.node == nil && (r.Blind() || !IsForSegments(data)) || r.Err() != nil {
+	// A blind replica that waits after a reboot lets its log be read, so that a token can vouch.
+	if r.node == nil && (r.Blind() && !isAsk(data) || !r.Blind() && !IsForSegments(data)) || r.Err() != nil {
 		return
 	}
 	defer r.guard()

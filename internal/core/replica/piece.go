@@ -29,6 +29,8 @@ func (a *ask) append(dst []byte) []byte {
 	return wire.AppendUints(a.shared.append(a.end.append(dst)), a.upload, a.parts, uint64(a.bytes))
 }
 
+func isAsk(message []byte) bool { return len(message) > 0 && message[0] == kindAskPiece }
+
 func (r *Replica) receiveAsk(from uint64, in *wire.Reader) {
 	a := ask{from, readPosition(in), readPosition(in), in.Uint(), in.Uint(), min(in.Small(), largestPiece)}
 	if v := &r.vault; in.Err() == nil {
