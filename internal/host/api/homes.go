@@ -87,7 +87,7 @@ func (g registrar) invite(r *Request) (any, error) {
 		return nil, api.Errorf(body.Rejected, "%v", err)
 	}
 	defer g.Hold(asked.Name)()
-	if home := g.Find(asked.Name); home.Done && g.holding(home.Body) != nil {
+	if home := g.Find(asked.Name); home.Owns() && g.holding(home.Body) != nil {
 		return nil, api.Errorf(body.Rejected, "%s is enrolled already; if its Body has ended, first run `bodyline coop expel`", home.Name)
 	}
 	return code.Code(), g.Save(register.Home{Name: asked.Name, Secret: ident.Sum(code.Secret), Expires: time.Now().Add(asked.TTL), Operator: asked.Operator})
@@ -107,7 +107,7 @@ func (g registrar) expel(r *Request) (any, error) {
 	if err := g.relay.AdmitOnly("", home.Name); err != nil {
 		return nil, err
 	}
-	if b := g.host.Body(home.Body); home.Done && b != nil {
+	if b := g.host.Body(home.Body); home.Owns() && b != nil {
 		if err := g.shutOut(b.View()); err != nil {
 			return nil, err
 		}
@@ -184,7 +184,7 @@ func (g registrar) enrol(r *Request) (any, error) {
 }
 
 func (g registrar) advance(ctx context.Context, home *register.Home, asked api.HomeRequest, caller ident.Key, through relay.Relay) error {
-	others := slices.DeleteFunc(g.Enrolled(), func(other register.Home) bool { return other.Body != asked.Body })
+	others := slices.DeleteFunc(g.Enrolled(), func(other register.Home) bool { return other.Body != asked.Body || other.Name == home.Name })
 	// No code may put another home's Body under its own name, where an expulsion would delete it.
 	if b := g.holding(asked.Body); b != nil && (len(others) > 0 || b.View().Owner(caller) == nil) {
 		return api.Errorf(body.Rejected, "the co-op holds this Body already, under another code or without knowing this host")
@@ -211,7 +211,7 @@ func (g registrar) advance(ctx context.Context, home *register.Home, asked api.H
 	if invite, err := api.ParseInvite(asked.Invite); err != nil || invite.Body != home.Body || invite.Inviter != caller {
 		return api.Errorf(body.Rejected, "the invite must be this member's own, to this Body")
 	}
-	if err := g.join(ctx, asked, through); err != nil {
+	if err := g.join(ctx, home, asked, through); err != nil {
 		return err
 	}
 	home.Done = true
@@ -219,7 +219,7 @@ func (g registrar) advance(ctx context.Context, home *register.Home, asked api.H
 }
 
 // join gives a home none of the rights of a host's first Body, and takes no place in it but a remote holder's.
-func (g registrar) join(ctx context.Context, asked api.HomeRequest, through relay.Relay) error {
+func (g registrar) join(ctx context.Context, home *register.Home, asked api.HomeRequest, through relay.Relay) error {
 	ctx, cancel := context.WithTimeout(ctx, joinPatience)
 	defer cancel()
 	terms := api.Enrolment{Code: asked.Invite, Name: asked.Holder, Offers: []string{view.Storage}, Rank: &allow.Rank{}, MembersAt: []string{through.Addr}}
@@ -227,7 +227,8 @@ func (g registrar) join(ctx context.Context, asked api.HomeRequest, through rela
 		if self := v.MemberByKey(g.host.Key()); self == nil || !self.Remote {
 			return api.Errorf(body.Rejected, "the co-op joins only as a remote holder")
 		}
-		return nil
+		home.Admitted = true
+		return g.Save(*home)
 	})
 	return err
 }

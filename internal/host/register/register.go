@@ -29,8 +29,13 @@ type Home struct {
 	Operator ident.Key  `json:"operator,omitzero"`
 	// Body has claimed the code.
 	Body ident.Body `json:"body,omitzero"`
-	Done bool       `json:"done,omitempty"`
+	// Admitted is set once that Body has let the holder in, and before the holder stores its membership.
+	Admitted bool `json:"admitted,omitempty"`
+	Done     bool `json:"done,omitempty"`
 }
+
+// Owns reports whether any membership of the Body is this home's.
+func (h Home) Owns() bool { return h.Admitted || h.Done }
 
 // Register is one host's. Nothing else writes its files.
 type Register struct {
@@ -74,11 +79,11 @@ func (r *Register) Find(name string) Home {
 	return r.homes[name]
 }
 
-// Enrolled lists the entries that are Done.
+// Enrolled lists the entries that own their Bodies.
 func (r *Register) Enrolled() []Home {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(r.homes)), func(h Home) bool { return !h.Done })
+	return slices.DeleteFunc(slices.Collect(maps.Values(r.homes)), func(h Home) bool { return !h.Owns() })
 }
 
 // Hold waits for the turn to change one entry.

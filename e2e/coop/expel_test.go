@@ -5,14 +5,12 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/register"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/enrolment-and-the-relay.md.
 func TestAnExpulsionEndsAMembershipThatWasNeverNoted(t *testing.T) {
-	if known.Bug(t, "still holds the expelled home") {
-		return
-	}
+	testkit.Long(t)
 	o := newOffice(t)
 	server, _ := pair(t)
 	o.enrol("maple", server)
