@@ -74,3 +74,6 @@ const (
 	CopyUnknown CopyState = "out of reach"
 	CopyMissing CopyState = "not made"
 )
+
+// LeftOutHeader comes with a sealed copy, and counts the large values that it leaves out.
+const LeftOutHeader = "Bodyline-Left-Out"

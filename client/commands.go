@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -138,13 +139,21 @@ func (c *Client) Set(ctx context.Context, change api.SettingsChange) (*api.Setti
 // Backup writes everything that the Body has saved, from a member that keeps the log. It fails
 // unless what it wrote is whole. In the folder of a remote holder that cannot read, it writes that one's sealed copy.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	_, err := c.BackupCounting(ctx, w)
+	return err
+}
+
+// BackupCounting is Backup, and also says how many large values a sealed copy leaves out, because they are damaged or have come only in part.
+func (c *Client) BackupCounting(ctx context.Context, w io.Writer) (leftOut int, _ error) {
 	path := "/v1/backup"
 	if c.blind {
 		path = "/v1/host/sealed"
 	}
-	return c.request(ctx, anyMember, http.MethodGet, path, nil, func(r io.Reader) error {
+	err := c.request(ctx, anyMember, http.MethodGet, path, nil, func(r io.Reader) error {
+		leftOut, _ = strconv.Atoi(r.(answer).header.Get(api.LeftOutHeader))
 		return backup.Check(io.TeeReader(r, w))
 	})
+	return leftOut, err
 }
 
 // Forgo lets the Body's upgrade go on without a member that is away. That member then takes no part until it is upgraded too.

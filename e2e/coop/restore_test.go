@@ -66,9 +66,9 @@ func (o *office) moveDisk() {
 	o.Reboot()
 }
 
-// flipBase changes one bit in the stopped co-op's largest file of state.
-func (o *office) flipBase() {
-	paths, err := filepath.Glob(filepath.Join(o.Dir, "data/current/state/*.blob"))
+// flipLargest changes one bit in the largest of some files of the co-op's store.
+func (o *office) flipLargest(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(o.Dir, "data/current", pattern))
 	Must(o.T, err)
 	var largest string
 	var contents []byte
@@ -99,7 +99,7 @@ func TestTheCoopMendsOneHomesDamageAndKeepsTheCopyOfAnotherThatIsGone(t *testing
 	burn(gone, itsPi)
 
 	o.Host.Stop()
-	o.flipBase()
+	o.flipLargest("state/*.blob")
 	o.Run()
 	Eventually(t, "the damage to be found", func() bool {
 		aside, _ := filepath.Glob(filepath.Join(o.Dir, "data/damaged-*"))
@@ -223,4 +223,24 @@ func TestAKeyThatTheCopyHasInNoFormCostsNoOtherValue(t *testing.T) {
 	Succeed(t, recovering(heir, file, flags...)...)
 	requireReports(heir.Run(), 2, "1 large keys of its state", "--prefer state")
 	ReceiveSums(t, heir.Dir, 1, 5)
+}
+
+// See journal/bugs/backup-hides-a-damaged-file.md.
+func TestABackupOfASealedCopySaysThatItLeavesOutADamagedFile(t *testing.T) {
+	testkit.Long(t)
+	o := newOffice(t)
+	server, pi := pair(t)
+	server.Deploy(keeping(t, ""))
+	key, body := o.enrol("maple", server), bodyOf(server)
+	sendText(server, Noise(600_000))
+	burn(server, pi)
+	backup := []string{"backup", filepath.Join(t.TempDir(), "sealed"), "--force", "--body", body, "--dir", o.Dir}
+	if said := Attempt(t, "", backup...); said.Status != 0 || strings.Contains(said.Stderr, "large value") {
+		t.Fatalf("a sound copy gave %+v", said)
+	}
+	o.flipLargest("blobs/*/*")
+	Expect(t, 0, "lacks 1 large value", "", backup...)
+	o.moveDisk()
+	Expect(t, 0, "lacks 1 large value", "", backup...)
+	o.requireRestore(body, key)
 }

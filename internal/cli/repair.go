@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/hearthnet/bodyline/api"
@@ -99,13 +100,18 @@ func (a *app) backup() *cobra.Command {
 		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
 			path := args[0]
 			var written counter
+			var leftOut int
 			copyTo := func(w io.Writer) error {
 				defer showProgress(func() string { return size(written.Load()) + " so far" })()
 				ctx, cancel := context.WithCancelCause(ctx)
 				defer cancel(nil)
 				silence := time.AfterFunc(a.timeout, func() { cancel(fmt.Errorf("gave up after %v without a byte", a.timeout)) })
 				defer silence.Stop()
-				return c.Backup(ctx, awaited{io.MultiWriter(w, &written), silence, a.timeout})
+				var err error
+				if leftOut, err = c.BackupCounting(ctx, awaited{io.MultiWriter(w, &written), silence, a.timeout}); err == nil && leftOut > 0 {
+					fmt.Fprintf(stderr, "The copy lacks %s, damaged on this disk or not fully arrived. If the home still runs, try again later.\n", english.Plural(leftOut, "large value", ""))
+				}
+				return err
 			}
 			if plain := copyTo; keys != nil {
 				recipients, err := archive.Recipients(keys)
@@ -124,7 +130,7 @@ func (a *app) backup() *cobra.Command {
 			if err := writeFile(target, 0o600, copyTo); err != nil {
 				return err
 			}
-			return a.say(map[string]any{"file": path, "bytes": written.Load()}, "Wrote %s to %s.", size(written.Load()), path)
+			return a.say(map[string]any{"file": path, "bytes": written.Load(), "left_out": leftOut}, "Wrote %s to %s.", size(written.Load()), path)
 		}),
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")

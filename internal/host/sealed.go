@@ -17,7 +17,7 @@ import (
 
 // ShelvedCopy returns the sealed copy of a Body whose member has none at work: one from a disk that has been moved or copied,
 // or else from the newest files that were set aside with one. It fails with replica.ErrNoCopy if there is none.
-func (b *Body) ShelvedCopy(ctx context.Context) (body.Image, error) {
+func (b *Body) ShelvedCopy(ctx context.Context) (body.SealedImage, error) {
 	s := b.host.storage
 	current, err := s.working(ctx)
 	if err != nil {
@@ -38,7 +38,7 @@ func (b *Body) ShelvedCopy(ctx context.Context) (body.Image, error) {
 	return nil, replica.ErrNoCopy
 }
 
-func (s *storage) copyIn(ctx context.Context, name string, share uint64) (body.Image, error) {
+func (s *storage) copyIn(ctx context.Context, name string, share uint64) (body.SealedImage, error) {
 	select {
 	case s.readingAside <- struct{}{}:
 	case <-ctx.Done():
@@ -48,7 +48,7 @@ func (s *storage) copyIn(ctx context.Context, name string, share uint64) (body.I
 	files, closeFiles, err := store.ReadAside(s.dir, name, share, s.asideOptions)
 	if files != nil {
 		aside.done = func() { closeFiles(); <-s.readingAside }
-		aside.Image, err = body.SalvageSealed(*files, body.Tuning{})
+		aside.SealedImage, err = body.SalvageSealed(*files, body.Tuning{})
 	} else if err == nil {
 		err = replica.ErrNoCopy
 	}
@@ -61,12 +61,12 @@ func (s *storage) copyIn(ctx context.Context, name string, share uint64) (body.I
 }
 
 type asideImage struct {
-	body.Image
+	body.SealedImage
 	done func()
 }
 
 func (i asideImage) Close() {
-	i.Image.Close()
+	i.SealedImage.Close()
 	i.done()
 }
 

@@ -48,7 +48,7 @@ type Member struct {
 	custody  *custody.Custody
 	depot    *depot.Home
 	// sealedBackups wait for the log to be at rest.
-	sealedBackups []func(Image, *Error)
+	sealedBackups []func(SealedImage, *Error)
 	// shelf is nil unless the member is blind.
 	shelf *depot.Shelf
 	// brokerLink is nil until this host has had an MQTT client.

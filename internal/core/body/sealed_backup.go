@@ -9,7 +9,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
-// sealedImage is a blind member's copy, whose blobs stay on the disk until it is closed.
+// SealedImage is a blind member's copy. LeftOut lists the blobs that its last Each found damaged or unfinished.
+type SealedImage interface {
+	Image
+	LeftOut() []blob.ID
+}
+
+// sealedImage is that of a member at work, whose blobs stay on the disk until it is closed.
 type sealedImage struct {
 	*replica.SealedCopy
 	member  *Member
@@ -18,18 +24,23 @@ type sealedImage struct {
 
 func (i sealedImage) Close() {
 	i.SealedCopy.Close()
-	owner{i.member}.Post(i.release)
+	owner{i.member}.Post(func() {
+		for _, name := range i.LeftOut() { // so that a home which lives supplies it again
+			i.member.local.Blobs.Check(name)
+		}
+		i.release()
+	})
 }
 
 // SealedBackup gives all that a blind member has, for replica.Unseal. It needs no other member, since the home may be gone.
 // The image is nil if no such replica is at work, and SalvageSealed may then find one.
-func (m *Member) SealedBackup(done func(Image, *Error)) {
+func (m *Member) SealedBackup(done func(SealedImage, *Error)) {
 	m.sealedBackups = append(m.sealedBackups, done)
 	m.local.WakeAt(m.local.Now)
 }
 
 // SalvageSealed returns the sealed copy that a storage has, whatever its standing, or replica.ErrNoCopy.
-func SalvageSealed(storage disk.Storage, tuning Tuning) (Image, error) {
+func SalvageSealed(storage disk.Storage, tuning Tuning) (SealedImage, error) {
 	store, err := blob.Open(blob.Config{Files: blob.Files{Disk: storage.Blobs, PieceBytes: tuning.WithDefaults().PieceBytes, Matches: blind.BlobMatches}})
 	if err != nil {
 		return nil, err
@@ -45,6 +56,7 @@ func SalvageSealed(storage disk.Storage, tuning Tuning) (Image, error) {
 func addBlobs(sealed *replica.SealedCopy, store *blob.Store) {
 	sealed.Files = store.Files
 	sealed.Blobs = slices.DeleteFunc(store.Filed(), func(name blob.ID) bool { return !store.Sealed(name) })
+	sealed.Unfinished = slices.DeleteFunc(store.Filed(), store.Sealed)
 }
 
 func (m *Member) pollSealedBackups() {

@@ -32,9 +32,9 @@ const (
 
 // SealedCopy is all that a blind replica had at one moment. It may be used off the loop.
 type SealedCopy struct {
-	// The caller keeps the Blobs on the disk. One that has been damaged is left out.
-	Files blob.Files
-	Blobs []blob.ID
+	// The caller keeps the Blobs on the disk. One that is damaged is left out, as are the Unfinished.
+	Files                      blob.Files
+	Blobs, Unfinished, leftOut []blob.ID
 
 	// replica is nil for a copy that was salvaged.
 	replica  *Replica
@@ -177,10 +177,13 @@ func (c *SealedCopy) eachEntry(give func(string, []byte) error) error {
 }
 
 func (c *SealedCopy) eachBlob(give func(string, []byte) error) error {
+	c.leftOut = slices.Clone(c.Unfinished)
 	for _, name := range c.Blobs {
 		data, err := c.Files.Get(name)
 		if data != nil {
 			err = give(string(name.Append([]byte(sealedBlob))), data)
+		} else {
+			c.leftOut = append(c.leftOut, name)
 		}
 		if err != nil {
 			return err
@@ -188,6 +191,9 @@ func (c *SealedCopy) eachBlob(give func(string, []byte) error) error {
 	}
 	return nil
 }
+
+// LeftOut lists the blobs that the last Each could not give.
+func (c *SealedCopy) LeftOut() []blob.ID { return c.leftOut }
 
 // IsSealed reports whether the first key of a backup is that of a SealedCopy.
 func IsSealed(first []byte) bool { return string(first) == sealedHead }

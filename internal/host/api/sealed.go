@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -34,6 +35,7 @@ func (s *Server) writeSealed(r *Request) (any, error) {
 	} else if err != nil {
 		return nil, api.Errorf(body.Rejected, "this host cannot read its sealed copy of the Body: %v", err)
 	}
+	r.Writer.Header().Set(api.LeftOutHeader, strconv.Itoa(len(image.LeftOut())))
 	setType(r.Writer, "application/octet-stream")
 	if backup.Write(pacedWriter{r.Writer, requestTimeout}, image) != nil {
 		panic(http.ErrAbortHandler) // The caller must not take what it has for a whole file.
