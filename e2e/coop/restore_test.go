@@ -2,6 +2,7 @@ package coop
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -160,19 +161,28 @@ output "taken" { from = hold }
 // burnWithoutLargeState destroys a home whose script took these texts and then a large one, after which came the numbers 4 and 5.
 // It returns the arguments that restore the co-op's copy, which has no large value.
 func burnWithoutLargeState(t *testing.T, earlier ...string) (file string, flags []string) {
+	return burnWithoutLargeValues(t, func(server *Device) { server.Deploy(Read(t, Sums) + holding) }, func(server *Device) {
+		for _, text := range earlier {
+			sendText(server, Quote(text)+"\n")
+		}
+		sendText(server, largeText)
+		server.Do("recv", "taken", "--count", strconv.Itoa(len(earlier)+1)) // The large state is saved with the last.
+		SendNumbers(t, server.Dir, 4, 5)
+	})
+}
+
+var largeText = Quote("big"+strings.Repeat("g", 400_000)) + "\n"
+
+// burnWithoutLargeValues is that for a home which does one thing before it enrols, and another after.
+func burnWithoutLargeValues(t *testing.T, before, after func(server *Device)) (file string, flags []string) {
 	o := newOffice(t)
 	server, pi := pair(t)
-	server.Deploy(Read(t, Sums) + holding)
+	before(server)
 	key, body := o.enrol("maple", server), bodyOf(server)
 	server.Await("a margin", Whole)
 	pi.Kill() // so that nothing is saved without the co-op
 	server.AwaitAway("pi")
-	for _, text := range earlier {
-		sendText(server, Quote(text)+"\n")
-	}
-	sendText(server, Quote("big"+strings.Repeat("g", 400_000))+"\n")
-	server.Do("recv", "taken", "--count", strconv.Itoa(len(earlier)+1)) // The large state is saved with the last.
-	SendNumbers(t, server.Dir, 4, 5)
+	after(server)
 	server.Kill()
 	o.Host.Stop()
 	for _, path := range BlobFiles(o.Dir) {
@@ -220,9 +230,87 @@ func TestAKeyThatTheCopyHasInNoFormCostsNoOtherValue(t *testing.T) {
 	testkit.Long(t)
 	file, flags := burnWithoutLargeState(t)
 	heir := Mains(t, "heir")
-	Succeed(t, recovering(heir, file, flags...)...)
+	Expect(t, 1, "--prefer values", "", recovering(heir, file, flags...)...)
+	Succeed(t, recovering(heir, file, append(flags, "--prefer", "values")...)...)
 	requireReports(heir.Run(), 2, "1 large keys of its state", "--prefer state")
 	ReceiveSums(t, heir.Dir, 1, 5)
+}
+
+// A history gathers its values under new keys. See journal/bugs/moved-state-is-dropped-unasked.md.
+func TestAStateThatHasMovedToAMissingKeyIsNotDroppedUnasked(t *testing.T) {
+	testkit.Long(t)
+	query := func(d *Device) string { return d.Do("query", "past", "--since", "1h", "--json") }
+	file, flags := burnWithoutLargeValues(t, func(server *Device) {
+		server.Deploy(Read(t, Sums) + "input \"texts\" { type = string }\nhistory \"past\" { from = texts }\n")
+	}, func(server *Device) {
+		sendText(server, strings.Repeat(Quote("small")+"\n", 20))
+		Eventually(t, "the small texts", func() bool { return strings.Count(query(server), "small") == 20 })
+		sendText(server, Noise(700_000))
+		Eventually(t, "the large text", func() bool { return len(query(server)) > 700_000 })
+	})
+	heir := Mains(t, "heir")
+	Expect(t, 1, "such as that of past", "", recovering(heir, file, flags...)...)
+	Succeed(t, recovering(heir, file, append(flags, "--prefer", "state")...)...)
+	if count := strings.Count(query(heir.Run()), "small"); count != 20 {
+		t.Errorf("the history has %d of its 20 small texts", count)
+	}
+}
+
+// The first large state is in the base, so every position lacks it. See journal/sealed-positions.md#the-restore.
+func TestACopyWithNoWholePositionGivesTheOneThatLacksLeast(t *testing.T) {
+	testkit.Long(t)
+	const second = `
+input "more" { type = string }
+fold "last" {
+  from  = more
+  start = ""
+  next  = value
+  emit  = length(state)
+}
+output "size" { from = last }
+`
+	restore := func(t *testing.T, twice bool) {
+		file, flags := burnWithoutLargeValues(t, func(server *Device) {
+			server.Deploy(Read(t, Sums) + holding + second)
+			sendText(server, largeText)
+			server.Do("recv", "taken", "--count", "1")
+		}, func(server *Device) {
+			if SendNumbers(t, server.Dir, 4, 5); twice {
+				Expect(t, 0, "saved", largeText, "send", "more", "--dir", server.Dir)
+				server.Do("recv", "size", "--count", "1")
+				SendNumbers(t, server.Dir, 6, 7)
+			}
+		})
+		heir, reports := Mains(t, "heir"), []string{"1 large keys of its state"}
+		if twice {
+			Expect(t, 1, "drops 2 large keys", "", recovering(heir, file, flags...)...)
+			flags, reports = append(flags, "--prefer", "state"), append(reports, "is left out", "lacks 2 values")
+		}
+		Succeed(t, recovering(heir, file, flags...)...)
+		requireReports(heir.Run(), len(reports), reports...)
+		ReceiveSums(t, heir.Dir, 1, 5)
+	}
+	t.Run("the end", func(t *testing.T) { restore(t, false) })
+	t.Run("an earlier one", func(t *testing.T) { restore(t, true) })
+}
+
+// See journal/bugs/restore-miscounts-a-renamed-input.md.
+func TestARestoreCountsWhatItLeavesOutOfInputsThatWereThenRenamedOrRemoved(t *testing.T) {
+	testkit.Long(t)
+	program := func(input, more string) string {
+		return fmt.Sprintf("%s# %s\ninput %q {\n type = string\n %s\n}\noutput \"kept\" { from = %[3]s }\n", Read(t, Sums), Noise(400_000), input, more)
+	}
+	file, flags := burnWithoutLargeValues(t, func(server *Device) { server.Deploy(keeping(t, "")) }, func(server *Device) {
+		sendText(server, strings.Repeat(Quote("kept")+"\n", 10))
+		server.Deploy(program("texts", ""))
+		sendText(server, strings.Repeat(Quote("lost")+"\n", 3))
+		server.Deploy(program("notes", `renamed_from = "texts"`))
+		Expect(t, 0, "saved", strings.Repeat(Quote("lost")+"\n", 2), "send", "notes", "--dir", server.Dir)
+		server.Do("deploy", Write(t, "less.hcl", Read(t, Sums)+"# "+Noise(400_000)), "--yes")
+	})
+	heir := Mains(t, "heir")
+	Succeed(t, recovering(heir, file, flags...)...)
+	requireReports(heir.Run(), 2, "including a deploy", `"texts"`, "lacks 5 values")
 }
 
 // See journal/bugs/backup-hides-a-damaged-file.md.

@@ -84,14 +84,13 @@ func (l *Ledger) put(f folder, key, value []byte) {
 	case doubtKeys:
 		ref, names = blob.First(value)
 	}
-	earlier := names && l.gaps != nil && l.hasHad(f, key)
 	l.keys.put(f, key, value)
 	if len(l.uses) > 0 {
 		l.endUse(f, wire.View(key), ref.ID)
 	}
 	if names {
 		l.beginUse(f, string(key), ref.ID, ref.Bytes())
-		l.gaps.begin(f, string(key), ref.ID, earlier)
+		l.gaps.begin(f, string(key), ref.ID)
 	}
 }
 

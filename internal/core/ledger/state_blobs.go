@@ -9,7 +9,7 @@ import (
 // A blind holder's log runs ahead of its blobs. So a Ledger that replays it counts the keys of state that cannot be had,
 // and the restore can end where there are none.
 
-// stateGaps has the keys of state whose blob is missing. One is true if an earlier form of it was there.
+// stateGaps has the keys of state whose blob is missing.
 type stateGaps struct {
 	missing func(blob.ID) bool
 	keys    map[stateKey]bool
@@ -22,11 +22,10 @@ type stateKey struct {
 
 // WatchState counts those afresh, and follows them from now on.
 func (l *Ledger) WatchState(missing func(blob.ID) bool) {
-	before := l.gaps
 	l.gaps = &stateGaps{missing: missing, keys: map[stateKey]bool{}}
 	for f, uses := range l.uses {
 		for key, id := range uses {
-			l.gaps.begin(f, key, id, before != nil && before.keys[stateKey{f, key}])
+			l.gaps.begin(f, key, id)
 		}
 	}
 }
@@ -34,11 +33,11 @@ func (l *Ledger) WatchState(missing func(blob.ID) bool) {
 // MissingKeys is that count. It follows WatchState.
 func (l *Ledger) MissingKeys() int { return len(l.gaps.keys) }
 
-// WithEarlierState names the components with a missing key that an earlier position had in some form. It follows WatchState.
-func (l *Ledger) WithEarlierState() (names []string) {
+// LackingState names the components that have such a key. It follows WatchState.
+func (l *Ledger) LackingState() (names []string) {
 	folders := map[folder]bool{}
-	for key, earlier := range l.gaps.keys {
-		folders[key.folder] = folders[key.folder] || earlier
+	for key := range l.gaps.keys {
+		folders[key.folder] = true
 	}
 	for c := range l.Accounts {
 		if folders[l.stateFolder(c, false)] {
@@ -49,15 +48,9 @@ func (l *Ledger) WithEarlierState() (names []string) {
 	return names
 }
 
-// hasHad reports whether some form of a key has been there since it was last absent.
-func (l *Ledger) hasHad(f folder, key []byte) bool {
-	earlier, missing := l.gaps.keys[stateKey{f, string(key)}]
-	return earlier || !missing && len(l.get(f, key)) > 0
-}
-
-func (g *stateGaps) begin(f folder, key string, id blob.ID, earlier bool) {
+func (g *stateGaps) begin(f folder, key string, id blob.ID) {
 	if g != nil && f.kind == stateKeys && g.missing(id) {
-		g.keys[stateKey{f, key}] = earlier
+		g.keys[stateKey{f, key}] = true
 	}
 }
 

@@ -17,9 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -27,7 +25,7 @@ import (
 // No position has both, since an older state beside later outputs would emit values again. See journal/sealed-positions.md.
 type Preference string
 
-// With neither, a restore prefers the values if no earlier position has any form of the missing keys, and otherwise fails with ErrUndecided.
+// With neither, a restore fails with ErrUndecided if the two would differ.
 const (
 	// PreferState ends at the last position that lacks the fewest keys, which is none unless the copy has no whole one.
 	PreferState Preference = "state"
@@ -68,6 +66,7 @@ type sealedTail struct {
 	// latest is the last position at which the program was here, and fullest the last of those that lacked the fewest keys of state.
 	latest, fullest restorePoint
 	fewest          int
+	intake          intake
 	// No entry past until is applied. A first attempt has then shown the end of the log.
 	until uint64
 	end   *logEnd
@@ -89,8 +88,7 @@ type logEnd struct {
 	time    int64
 	program ident.Hash
 	latest  restorePoint
-	// taken has how many values each input and source had brought.
-	taken map[string]uint64
+	intake  intake
 }
 
 func newSealedTail(state disk.State, files blob.Files, prefer Preference) *sealedTail {
@@ -134,7 +132,7 @@ func (t *sealedTail) take(key, value []byte) (err error) {
 	if at.Index != t.ledger.Index+1 {
 		return errors.New("the copy's log does not follow its base")
 	}
-	t.ledger.Apply(at.Index, at.Term, in.Rest(), func(record.Result, *record.Rejection) {})
+	t.intake.apply(t.ledger, at, in.Rest())
 	t.follow(t.ledger.GainedBlobs())
 	if t.unwritten += len(value); t.unwritten < offlineBatchBytes {
 		return t.ledger.Err()
@@ -210,18 +208,8 @@ func (t *sealedTail) secondAttempt() *sealedTail {
 		return nil
 	}
 	again := newSealedTail(t.state, t.files, t.prefer)
-	again.until, again.end = t.chosen(), &logEnd{t.ledger.Time, t.ledger.View.Program, t.latest, valuesTaken(t.ledger)}
+	again.until, again.end = t.chosen(), &logEnd{t.ledger.Time, t.ledger.View.Program, t.latest, t.intake.endingAt(t.ledger)}
 	return again
-}
-
-func valuesTaken(l *ledger.Ledger) map[string]uint64 {
-	taken, traffic := map[string]uint64{}, l.Traffic()
-	for _, c := range l.Graph.Components {
-		if c.Edge == shape.Input || c.Edge == shape.Source {
-			taken[c.Name] = traffic[c.Name].Out
-		}
-	}
-	return taken
 }
 
 // finish returns the ledger as the last entry left it, with all of that in the state.
@@ -233,8 +221,8 @@ func (t *sealedTail) finish() (*ledger.Ledger, error) {
 		t.reportLeftOut()
 	}
 	if t.fullest != t.latest {
-		if names := t.ledger.WithEarlierState(); t.prefer == "" && names != nil {
-			return nil, t.undecided(names)
+		if t.prefer == "" {
+			return nil, t.undecided(t.ledger.LackingState())
 		}
 		t.ledger.ReportLoss("recover", "some large state had not reached the copy that this Body was recovered from, or was damaged there; "+
 			"`recover --prefer state` ends before that state was written, and leaves out all that was saved after "+ledger.Moment(t.fullest.time))
@@ -264,10 +252,8 @@ func (t *sealedTail) reportLeftOut() {
 		cause += "; `recover --prefer values` keeps what was saved until " + ledger.Moment(t.end.latest.time) + ", without the missing state"
 	}
 	l.ReportLoss("recover", cause)
-	taken := valuesTaken(l)
-	for _, name := range slices.Sorted(maps.Keys(t.end.taken)) {
-		if had, has := t.end.taken[name], taken[name]; had > has {
-			l.ReportLoss(name, "this Body lacks "+english.Plural(int(had-has), "value", "")+" that came in the time which its recovery left out")
-		}
+	lacking := t.end.intake.since(l)
+	for _, name := range slices.Sorted(maps.Keys(lacking)) {
+		l.ReportLoss(name, "this Body lacks "+english.Plural(int(lacking[name]), "value", "")+" that came in the time which its recovery left out")
 	}
 }
