@@ -199,3 +199,32 @@ func TestAnUnconfirmedRemoteHolderKeepsItsCopyAndGetsNothingNew(t *testing.T) {
 	next.Do("keep", "coop")
 	o.awaitCopy(key, 2)
 }
+
+// See journal/bugs/standby-copy-stops-the-home.md.
+func TestABurstDoesNotTakeACopyWithoutASeatPastItsAllowance(t *testing.T) {
+	testkit.Long(t)
+	const allowed, burst = 32 << 20, 90 << 20
+	for name, size := range map[string]int{"small values": 30_000, "large values": 2 << 20} {
+		t.Run(name, func(t *testing.T) {
+			o := newOffice(t)
+			server := Mains(t, "server").Found(everything)
+			server.Deploy(keeping(t, ""))
+			key := o.enrol("maple", server)
+			o.Do("allow", "disk", "32MiB", "--body", server.Await("a plan", Settled).Body)
+			SendNumbers(t, server.Dir, 1, 1)
+			server.Await("a copy", hasCopy(api.CopyCurrent))
+			var texts strings.Builder
+			for range burst / size {
+				texts.WriteString(Noise(size))
+			}
+			sendText(server, texts.String())
+			server.Await("a copy without room", func(s bodyline.Status) bool {
+				return slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return m.Remote && m.Disk == "too small" })
+			})
+			info, err := os.Stat(o.awaitCopy(key, 1))
+			if Must(t, err); info.Size() > allowed {
+				t.Errorf("the copy has %d MiB", info.Size()>>20)
+			}
+		})
+	}
+}

@@ -13,7 +13,7 @@ import (
 func (m *Member) blind() bool { return m.View().Outlined }
 
 func (m *Member) seals() replica.Seals {
-	return replica.Seals{Opener: m.local.Opener, Random: m.local.Env.Random, Pauses: m.pausesCopy, IsBlind: func(replicaID uint64) bool {
+	return replica.Seals{Opener: m.local.Opener, Random: m.local.Env.Random, Pauses: m.pausesCopy, Spares: m.savesWithout, IsBlind: func(replicaID uint64) bool {
 		p := m.peers.WithReplica(replicaID)
 		return p != nil && p.Blind
 	}}
@@ -21,6 +21,15 @@ func (m *Member) seals() replica.Seals {
 
 func (m *Member) pausesCopy(replicaID uint64) bool {
 	return m.leader != nil && m.leader.Pauses(replicaID)
+}
+
+// savesWithout reports whether no commit can be waiting for a blind replica.
+func (m *Member) savesWithout(blindID uint64) bool {
+	v := m.View()
+	return !v.Needed().Votes(blindID) || v.MajorityAtHome(func(replicaID uint64) bool {
+		p := m.peers.WithReplica(replicaID)
+		return replicaID == m.local.Replica.ReplicaID() && m.disk() == "" || p != nil && p.Greeting.Ready && p.Greeting.Disk == ""
+	})
 }
 
 // legible returns a view in the form that this member keeps: an outline if it is blind, and otherwise the whole. That may be nil.

@@ -113,7 +113,12 @@ func (l *Leader) secure(from *streamServer, blobs []blob.ID) bool {
 		}
 	}
 	if len(missing) > 0 {
-		l.decide(record.Command{Reserve: &record.Reserve{Maker: from.host.Member, Blobs: missing}}, func(record.Result) { l.admissionDue = 0 })
+		l.decide(record.Command{Reserve: &record.Reserve{Maker: from.host.Member, Blobs: missing}}, func(record.Result) {
+			l.admissionDue = 0
+			if blind := l.saved.View.BlindHolder(); blind != nil && l.saved.View.DoesWithout(blind) {
+				l.steward.Due = 0 // Its copy may have to be paused before it is sent these.
+			}
+		})
 	}
 	return saved
 }

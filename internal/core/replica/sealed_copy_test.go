@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -143,5 +144,41 @@ func TestABlindReplicaOfVersion6StartsOverWithoutItsLog(t *testing.T) {
 	c.run(between(0, 0))
 	if _, extents, err := c.at(coop).Storage.Log.Load(); err != nil || len(extents) > 0 {
 		t.Errorf("the log has %d entries (%v)", len(extents), err)
+	}
+}
+
+// The uplink has no time for the base. See journal/bugs/sealed-copy-outgrows-its-disk.md.
+func TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt(t *testing.T) {
+	c := newTrio(t)
+	lead, r := c.at(server), c.at(coop)
+	const room, perRound = 4 << 10, 500 // What is on its way is counted without its seals.
+	spared := true
+	lead.Spares, lead.CheckpointBytes = func(uint64) bool { return spared }, 1
+	noBase := func(_, _ uint64, message []byte) bool { return message[0] != kindBasePart }
+	lead.SetSealedRoom(room)
+	for range 50 {
+		for range 10 {
+			c.propose(server)
+		}
+		c.run(noBase)
+	}
+	if held := r.log.bytesAfter(r.Base().Index); held > 2*room+perRound || held < room || lead.Ledger().Index != lead.Last().Index {
+		t.Fatalf("the blind replica has %d bytes of log, and the home has saved %d of %d entries", held, lead.Ledger().Index, lead.Last().Index)
+	}
+	spared = false
+	if c.run(noBase); r.Last() != lead.Last() {
+		t.Fatalf("a holder that is needed is left at %v", r.Last())
+	}
+	spared = true
+	c.propose(server)
+	if c.run(noBase); r.Last() == lead.Last() {
+		t.Fatal("the log has grown again")
+	}
+	for range resumeTime/time.Second + 5 {
+		c.run(everything)
+	}
+	c.propose(server)
+	if c.run(everything); r.Last() != lead.Last() || r.log.bytesAfter(r.Base().Index) > room {
+		t.Fatalf("the log ends at %v, after a base at %v", r.Last(), r.Base())
 	}
 }

@@ -20,6 +20,8 @@ type Seals struct {
 	IsBlind func(replicaID uint64) bool
 	// Pauses reports whether a blind replica is to get neither entries nor a base for now.
 	Pauses func(replicaID uint64) bool
+	// Spares reports whether the holders at home can save without it.
+	Spares func(replicaID uint64) bool
 	Opener seal.Opener
 	// Random cannot be foreseen.
 	Random func() uint64
@@ -113,7 +115,7 @@ func (r *Replica) cover(to uint64) {
 
 // transmitSealed sends an append to a blind replica. Each entry shows only whether it may change the voters, which a keeper of farewells must know.
 func (r *Replica) transmitSealed(m *pb.Message, size int) {
-	if r.leading != m.GetTerm() || r.paused(m.GetTo()) {
+	if r.leading != m.GetTerm() || r.paused(m.GetTo()) || r.awaitsBase(m) {
 		return
 	}
 	r.cover(m.GetTo())

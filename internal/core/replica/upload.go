@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/flight"
@@ -116,7 +117,7 @@ func (r *Replica) needBase(to uint64) {
 	}
 	switch {
 	case r.sealing.upload != nil:
-	case !r.Owner.Reaches(to) || r.paused(to) || r.postpones(to) || !r.mayCopy():
+	case !r.takesBase(to) || r.postpones(to) || !r.mayCopy():
 		r.node.ReportSnapshot(to, raft.SnapshotFailure)
 	default:
 		r.beginUpload(to)
@@ -163,10 +164,38 @@ func (r *Replica) endUpload(installed bool) {
 // baseIsDue reports whether the blind replica should have another base, though the log reaches it.
 func (r *Replica) baseIsDue() bool {
 	s := &r.sealing
-	if s.stock.base == 0 || r.ledger.Index < s.floor || r.ledger.Term != r.leading || !r.Owner.Reaches(s.to) || r.paused(s.to) {
+	if s.stock.base == 0 || r.ledger.Index < s.floor || r.ledger.Term != r.leading {
 		return false
 	}
-	return s.stock.logBytes > uint64(max(int64(r.CheckpointBytes), mostSealedLog(r.ledger.StoredBytes(), s.room))) || s.stock.audience != s.audience
+	return (s.stock.audience != s.audience || r.logCallsForBase(int64(s.stock.logBytes))) && r.takesBase(s.to)
+}
+
+func (r *Replica) logCallsForBase(bytes int64) bool {
+	return bytes > int64(r.CheckpointBytes) && bytes > mostSealedLog(r.ledger.StoredBytes(), r.sealing.room)
+}
+
+// takesBase reports whether a blind replica may be sent one. A burst can outgrow a copy without a seat before that is paused.
+func (r *Replica) takesBase(to uint64) bool {
+	if !r.Owner.Reaches(to) || r.paused(to) {
+		return false
+	}
+	v, room := r.ledger.View, r.sealing.room
+	member := v.MemberByReplica(to)
+	return room == 0 || member == nil || !v.DoesWithout(member) || r.ledger.StoredBytes() <= room
+}
+
+// awaitsBase reports whether an append must be dropped, because the log ahead of it would leave the blind replica no room for two bases.
+// That also gives the base the whole uplink. Raft sends it again.
+func (r *Replica) awaitsBase(m *pb.Message) bool {
+	s, to := &r.sealing, m.GetTo()
+	if s.room == 0 || s.to != to || s.stock.base == 0 {
+		return false
+	}
+	ahead := int64(s.stock.logBytes)
+	if len(m.Entries) > 0 { // Without any, it only finds out what has been dropped.
+		ahead += max(r.log.bytesAfter(max(r.Matched(to), s.stock.base))-r.log.bytesAfter(m.GetIndex()), 0)
+	}
+	return ahead > s.room && ahead > 2*s.room-r.ledger.StoredBytes() && r.logCallsForBase(ahead) && r.Spares(to) && r.commitsWithout(to)
 }
 
 // mostSealedLog is how much log may follow a base. A longer one saves the uplink, but must leave room for the next base.
