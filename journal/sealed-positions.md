@@ -33,7 +33,7 @@ The second option was only argued. The third was built first (`f3da4e88`), and l
 
 A first pass applies the whole log, and counts the keys of state whose blobs are missing. If the end is not whole, a second pass stops at the last position that is. `errors` gives the time that is left out, whether a deploy was in it, and the count of values for each input and source.
 
-A copy may have no whole position, if its first base is still being filled, a file has rotted, or `78350ae1` supplied it. `--prefer state` then ends at the last position with the program and the fewest missing keys, and drops those with a report, as that release did.
+A copy may have no whole position, if its first base is still being filled, a file has rotted, or `78350ae1` supplied it. `--prefer state` then ends at the last position with the program and the fewest missing keys, and drops those with a report, as that release did (`TestACopyWithNoWholePositionGivesTheOneThatLacksLeast`).
 
 **Cost.** A large value that waited at the position may be missing, also because the holder dropped it once its log had consumed it. It is reported as lost.
 A copy that `78350ae1` supplied keeps no earlier forms, so its last whole position can be as old as its base. A copy that is not whole at its end is read once more.
@@ -44,15 +44,16 @@ The copy's format is unchanged. `recover` reads the file once more, to learn its
 
 At first every restore went back like that. We had thought only of a table whose newest form trails by seconds. But a key that is written once and never arrives, or rots, is absent from every earlier position too, so going back gained nothing and [cost all that followed](bugs/missing-key-rewinds-the-restore.md).
 
-| Default, all argued but the last | Verdict |
+| Default, all argued but the last two | Verdict |
 |---|---|
 | Go back, and name a flag for the end | It loses small values that `78350ae1` restored, and a warning after the fact is easily missed. |
 | Go to the end, and name a flag for going back | It loses no more than that release, but deletes a whole table to keep its last few seconds. |
 | Go back only by some seconds, or if more bytes are gained than lost | A guess: only the owner knows whether the table or the alarm's last setting matters. |
 | Take back only the parts of the program that the missing key touches | It would keep both where they are unconnected. But one step or wave covers several components, and a deploy all of them, so two ledgers would have to be merged. A shared input would still need the choice. |
-| **Go to the end if no missing key has an earlier form in the copy, and otherwise refuse until told** | Chosen. No default drops anything that the release kept, or any state that the copy has. |
+| Go to the end if no missing key has an earlier form in the copy, and otherwise refuse until told | Built, and it lost: a state can [move to a new key](bugs/moved-state-is-dropped-unasked.md). |
+| **Refuse until told, whenever the two differ** | Chosen. No default drops anything that the copy has. |
 
-The first pass records, for each missing key, whether some form of it was there before. The refusal gives both times and the components, and either answer leaves a report that names the other. The file is unchanged, so the owner can try both.
+The refusal gives both times and the components, and either answer leaves a report that names the other. The file is unchanged, so the owner can try both.
 
 **Cost.** A script that restores the copy of a home with a large state in flight needs `--prefer`, and a refusal has read the copy once in vain. `--prefer state` takes the fewest missing keys, so if a key has rotted it goes back to before that key was written, even when a table that began later is what the owner wanted.
 

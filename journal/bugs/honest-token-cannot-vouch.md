@@ -14,8 +14,10 @@
 **Options that were not built.** A real fetch writes to a disk that may be an image, and raises its term. A mark on each sealed entry would make the leader decode all that it sends, and tell the co-op when a token is revoked.
 Trusting the blind holder's outline to be as new as its base looked sound, but the two travel on different lanes.
 
-**What is still refused.** Any token, if a log has over 32 such records, or if a blind holder with the longer log has rebooted too, and so answers no request. So is one at a member that has no replica to ask with. The host's own key needs no canvass.
-`TestATokenVouchesWhileTheBlindHolderWithTheLongerLogHasRebootedToo` is marked to fail.
+A blind holder that had rebooted too answered no request until it was cleared, so the token was still refused. It now lets its log be read while it waits. That writes nothing, and even an image's log is one that a leader once had.
+`TestATokenVouchesWhileTheBlindHolderWithTheLongerLogHasRebootedToo` was marked to fail, and now also has a revoked token.
+
+**What is still refused.** Any token, if a log has over 32 such records. So is one at a member that has no replica to ask with. The host's own key needs no canvass.
 
 **Tests.** `TestATokenVouchesPastALoggedRevocationOfAnother` and `TestOnlyALiveTokenVouchesWhileTheBlindHolderHasTheLongerLog` failed before, and each also shows that a revoked token is refused.
 `TestNoCredentialOutlastsARevocationThatWouldEndIt` compares the prediction with the judge, and `TestASkimMissesNoRevocationOnEitherSideOfABase` covers bases. The fleet's owners vouch by token again.

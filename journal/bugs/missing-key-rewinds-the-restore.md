@@ -10,6 +10,6 @@ With no damage, pictures that entered a `delay` faster than the uplink carried t
 **Fix.** The restore goes to the end of the log, and drops the missing keys with a report, unless the copy has an earlier form of one. Then it refuses until it is given `--prefer state` or `--prefer values`. [Sealed positions](../sealed-positions.md#who-chooses) has the options.
 The two cases now give 205 of 205 values, and 58 of 60 seconds.
 
-**What remains.** `backup` at the holder leaves out a damaged file without a word, so the owner learns of it only from the restored Body's `errors`.
+That rule [was still a guess](moved-state-is-dropped-unasked.md), and the restore now asks in both cases. `backup` [says what it leaves out](backup-hides-a-damaged-file.md).
 
 **Tests.** `TestAKeyThatTheCopyHasInNoFormCostsNoOtherValue` and `TestACopyWithAStateFromBeforeItsLastValuesGivesTheOneThatItsOwnerPrefers` failed before.

@@ -21,6 +21,9 @@ Having every holder store its View before it acknowledges would not do, since it
 
 **A fourth hole,** found by reading (a model). A follower that had never restarted had logged the record, and its leader died after answering and before telling it. Only a start read the log, so the revoked token vouched.
 A holder without a leader now reads its unapplied entries too, while a peer waits after a reboot, and the canvass counts it only once it has given up its leader. Reading them in every election would slow each one.
-`TestARevokedTokenCannotVouchWhereItsLeaderDiedBeforeTellingTheOther` failed in 2 of 2 runs before. By reading, such a token can still set a secret on a host in that state, if no holder has rebooted and the rest are a majority that has yet to elect.
+`TestARevokedTokenCannotVouchWhereItsLeaderDiedBeforeTellingTheOther` failed in 2 of 2 runs before.
+
+**A fifth hole,** also from reading. With no holder rebooted, nobody read its log, so such a token set a secret between two leaders. `TestARevokedTokenCannotSetASecretBetweenTwoLeaders` failed in 3 of 3 runs.
+Only a vouch must work without a leader. So a token's secret now waits for the leader's word, as every other change does, and needs no canvass.
 
 **Test.** `TestARevokedTokenCannotVouchAtAMemberThatHearsNoNews`. Before the fix, its vouch exited 0.

@@ -20,6 +20,19 @@
 **Measured,** in one run each. The holder took at most 264 MiB of the 300 allowed, and the disk of 500 MiB kept 270 free and served after the loss.
 
 **Cost.** Such a home may store half as much. At its limit it uploads two bytes of base for each of log, in place of half a byte. Large values count alike, though most need room only once.
-The log still grows while a base is on its way, and nothing but the disk's reserve bounds that on an uplink that is too slow for both.
 
 **Tests.** `TestTheLogAndTwoBasesFitInABlindReplicasDisk` and `TestABlindHoldersAllowanceLeavesRoomForTwoBases` both failed with the former rules.
+
+## The log
+
+On an uplink that was too slow for both, the log went on growing and starved the base that would have trimmed it.
+Now the leader sends no entry while the log ahead of it would leave no room for two bases. The base then has the whole uplink.
+
+| Option | Verdict |
+|---|---|
+| The holder refuses, as it does on a full disk (argued) | The refused entries would still take the uplink, and a new leader that needs this holder could never open, and so never send the base. |
+| **The leader holds entries back, unless commits may be waiting for this holder** | Chosen. No home stops for it. |
+
+A holder that the home cannot save without still gets every entry, and can pass its allowance while that lasts. The home's own limit bounds what is stored, but not the log.
+
+`TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt` failed before, with three times the log that fits.

@@ -22,6 +22,8 @@ The archive of programs still goes by every replica's share, because that is rep
 **Two gaps in the first pause.** Another tester restarted the co-op or the leader, and the copy then took 30 MB past an allowance of 8 MiB: the pause was known only from the co-op's greeting, after a review. It now goes by the share in the log too, lasts while the co-op is away, holds until a new leader's first review, and ends an upload that is under way.
 The pause of an unconfirmed holder also ended whenever no confirmed member was up, since a suspension does. It now lasts until `keep`. `TestAPauseOutlastsTheAbsenceOfThoseWhoKnewItsReason` failed in these three ways.
 
-**Still open.** The steward reviews once a second, so a burst can outrun the pause. On loopback, 90 MB at once took a co-op that allowed 32 MiB to 75 and 91 MiB. That depends on timing, and has no marked test.
+**A burst outran the pause,** since the steward reviews once a second. On loopback, 90 MB at once took a co-op that allowed 32 MiB to 75 and 91 MiB.
+Now [the log has a bound of its own](sealed-copy-outgrows-its-disk.md#the-log), no base is begun that such a copy has no room for, and each reservation of a large value brings a review.
+`TestABurstDoesNotTakeACopyWithoutASeatPastItsAllowance` depends on timing. Before, its small values failed it with 33 MiB in the one run, and its large ones passed.
 
 **Test.** `TestACopyWithoutASeatFallsBehindWhileItHasNoRoom`. Without the fix its `send` is refused.
