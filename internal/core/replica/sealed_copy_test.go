@@ -155,6 +155,7 @@ func TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt(t *testing.T)
 	spared := true
 	lead.Spares, lead.CheckpointBytes = func(uint64) bool { return spared }, 1
 	noBase := func(_, _ uint64, message []byte) bool { return message[0] != kindBasePart }
+	lead.ChunkBytes = 1 << 20 // so that a base is never taken for a shortcut
 	lead.SetSealedRoom(room)
 	for range 50 {
 		for range 10 {
@@ -167,7 +168,7 @@ func TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt(t *testing.T)
 	}
 	spared = false
 	if c.run(noBase); r.Last() != lead.Last() {
-		t.Fatalf("a holder that is needed is left at %v", r.Last())
+		t.Fatalf("a holder that is needed is left at %v, and the log begins at %d", r.Last(), lead.log.base)
 	}
 	spared = true
 	c.propose(server)

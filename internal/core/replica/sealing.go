@@ -51,8 +51,10 @@ type sealing struct {
 	rewrapping bool
 	stock      stock
 	// room is its SealedRoom, or 0.
-	room   int64
-	upload *upload
+	room int64
+	// overfull is the index of a base after which entries have been dropped for want of that room, or 0.
+	overfull uint64
+	upload   *upload
 	// retryAt is when a base may be offered again that is not needed at once.
 	retryAt time.Duration
 }
@@ -204,6 +206,7 @@ func (r *Replica) pollSealing(now time.Duration) (next time.Duration) {
 		s.to = 0
 		return never
 	case r.Owner.Reaches(s.to):
+		r.resumeEntries()
 		r.cover(s.to)
 		r.beginRewrap()
 	}

@@ -185,7 +185,7 @@ func (r *Replica) takesBase(to uint64) bool {
 }
 
 // awaitsBase reports whether an append must be dropped, because the log ahead of it would leave the blind replica no room for two bases.
-// That also gives the base the whole uplink. Raft sends it again.
+// That also gives the base the whole uplink.
 func (r *Replica) awaitsBase(m *pb.Message) bool {
 	s, to := &r.sealing, m.GetTo()
 	if s.room == 0 || s.to != to || s.stock.base == 0 {
@@ -195,7 +195,23 @@ func (r *Replica) awaitsBase(m *pb.Message) bool {
 	if len(m.Entries) > 0 { // Without any, it only finds out what has been dropped.
 		ahead += max(r.log.bytesAfter(max(r.Matched(to), s.stock.base))-r.log.bytesAfter(m.GetIndex()), 0)
 	}
-	return ahead > s.room && ahead > 2*s.room-r.ledger.StoredBytes() && r.logCallsForBase(ahead) && r.Spares(to) && r.commitsWithout(to)
+	waits := ahead > s.room && ahead > 2*s.room-r.ledger.StoredBytes() && r.logCallsForBase(ahead) && r.doesWithout(to)
+	if waits {
+		s.overfull = s.stock.base
+	}
+	return waits
+}
+
+func (r *Replica) doesWithout(blindID uint64) bool {
+	return r.Spares(blindID) && r.commitsWithout(blindID)
+}
+
+// resumeEntries has what awaitsBase has dropped sent again, once there is another base or the blind replica is needed.
+func (r *Replica) resumeEntries() {
+	if s := &r.sealing; s.overfull != 0 && (s.overfull != s.stock.base || !r.doesWithout(s.to)) {
+		s.overfull = 0
+		r.Reconnected(s.to)
+	}
 }
 
 // mostSealedLog is how much log may follow a base. A longer one saves the uplink, but must leave room for the next base.
