@@ -24,6 +24,6 @@ A holder without a leader now reads its unapplied entries too, while a peer wait
 `TestARevokedTokenCannotVouchWhereItsLeaderDiedBeforeTellingTheOther` failed in 2 of 2 runs before.
 
 **A fifth hole,** also from reading. With no holder rebooted, nobody read its log, so such a token set a secret between two leaders. `TestARevokedTokenCannotSetASecretBetweenTwoLeaders` failed in 3 of 3 runs.
-Only a vouch must work without a leader. So a token's secret now waits for the leader's word, as every other change does, and needs no canvass.
+Only a vouch must work without a leader. So a secret from anybody but the host's operator now waits for the leader's word, as every other change does, and needs no canvass.
 
 **Test.** `TestARevokedTokenCannotVouchAtAMemberThatHearsNoNews`. Before the fix, its vouch exited 0.
