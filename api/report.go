@@ -224,6 +224,8 @@ type Unseen struct {
 	Component string    `json:"component"`
 	Cause     string    `json:"cause"`
 	Time      time.Time `json:"time"`
+	// Certain is set if this is instead the count of what a display has dropped.
+	Certain bool `json:"certain,omitempty"`
 }
 
 // Doubt is a value that an effect claimed and never confirmed.
@@ -263,6 +265,8 @@ type Deployment struct {
 	// Kept lists the components that stay as they are.
 	Kept    []string        `json:"kept"`
 	Changes []record.Change `json:"changes"`
+	// Strangers lists the people and screens that the program names, and that no sign-in has.
+	Strangers []string `json:"strangers,omitempty"`
 }
 
 // Discarding lists the components whose saved data would go.

@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -197,7 +198,8 @@ func TestAReadableRemoteHolderGoesBlindUnderLoad(t *testing.T) {
 	server, pi, coop := house.mains("server").Device, house.mains("pi").Device, o.Device
 	coop.Host.Stop()
 	for _, d := range []*Device{server, pi, coop} {
-		d.Impose("ceiling", 5)
+		d.Impose("ceiling", 6)
+		d.Impose("readable_remote", true)
 	}
 	pi.Join(server.Found(everything), everything)
 	// This is how a co-op came to hold before it could enrol a home.
@@ -216,9 +218,10 @@ func TestAReadableRemoteHolderGoesBlindUnderLoad(t *testing.T) {
 		values.CatchUp()
 		d.Host.Stop()
 		d.Impose("ceiling", 0)
+		d.Impose("readable_remote", false)
 		d.Run().Await("a margin", hasMargin)
 	}
-	server.Await("version 6", func(s bodyline.Status) bool { return s.Version >= 6 && hasMargin(s) })
+	server.Await("the newest version", func(s bodyline.Status) bool { return s.Version == version.Newest && hasMargin(s) })
 	if values.CatchUp(); !slices.Contains(BlobFiles(coop.Dir), readable) {
 		t.Fatal("the readable copy went before the household had a backup key")
 	}

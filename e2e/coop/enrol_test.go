@@ -160,9 +160,7 @@ func TestOneCodeGivesAHomeItsRelayItsHolderAndAKey(t *testing.T) {
 func TestACodeThatIsRefusedChangesNothing(t *testing.T) {
 	testkit.Long(t)
 	o := newOffice(t)
-	home, old := Mains(t, "coop").Found(everything), Mains(t, "old")
-	old.Impose("ceiling", 5)
-	old.Found(everything)
+	home := Mains(t, "coop").Found(everything)
 	replaced, expired, good := o.code("oak"), o.code("elm", "--ttl", "1ms"), o.code("oak")
 	before := home.Do("set") + home.Do("set", "relay")
 	for code, saying := range map[string]string{replaced: "used, expired or replaced", expired: "used, expired or replaced"} {
@@ -173,9 +171,7 @@ func TestACodeThatIsRefusedChangesNothing(t *testing.T) {
 		}
 	}
 	Expect(t, 2, "co-op's code", "", "enrol", good[:len(good)-3], "--dir", home.Dir)
-	command, _ := enrolling(old, good)
-	Expect(t, 1, "could read a Body before version 6", "", command...)
-	command, _ = enrolling(home, good)
+	command, _ := enrolling(home, good)
 	Expect(t, 1, "another --name", "", command...)
 	if after := home.Do("set") + home.Do("set", "relay"); after != before || o.admitted() != 0 {
 		t.Errorf("the settings are %s, and the relay has admitted %d", after, o.admitted())

@@ -35,13 +35,16 @@ func (b *Tab) Drag(selector string, stops ...float64) {
 	b.stroke(0, path...)
 }
 
-// TouchTwice taps the middle of an element twice, 150 ms apart by the events' own times.
-func (b *Tab) TouchTwice(selector string) {
+// TouchTwice taps the middle of an element twice, 150 ms apart by the events' own times. The steps come between the two.
+func (b *Tab) TouchTwice(selector string, steps ...func()) {
 	b.T.Helper()
 	box := b.reveal(selector)
 	middle, first := input.TouchPoint{X: box.X + box.Width/2, Y: box.Y + box.Height/2}, time.Now()
 	b.stroke(0, middle)
 	time.Sleep(150 * time.Millisecond)
+	for _, step := range steps {
+		step()
+	}
 	b.stroke(time.Since(first)-150*time.Millisecond, middle)
 }
 

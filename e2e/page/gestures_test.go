@@ -94,3 +94,59 @@ func TestADoubleTapSendsOneValue(t *testing.T) {
 		b.Await("document.querySelector('[data-tile=portions] input').value == '999999999999999999995'")
 	})
 }
+
+func TestADoubleTapSendsTextThatThePageRewritesOnce(t *testing.T) {
+	onEachDevice(t, controls+`
+variable "price" { start = 1.25 }
+tile "price" { as = "field" }`, func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "mum"))
+		b.Await("document.querySelector('[data-tile=price] input')?.value == '1.25'")
+		before := Fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["price"].Out
+		b.Enter(InTile("price", "input"), kb.End+"00")
+		b.TouchTwice(InTile("price", "button"), func() { b.Await("document.querySelector('[data-tile=price] input').value == '1.25'") })
+		requireSent(t, b, dir, map[string]uint64{"price": before + 1})
+	})
+}
+
+func TestTheSecondHalfOfADoubleTapSetsNothingThatCameUnderTheFinger(t *testing.T) {
+	onEachDevice(t, controls, func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "mum"))
+		b.Sees(InTile("armed", ".big"), "Off")
+		before := Fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components
+		for _, control := range []string{InTile("armed", ".toggle"), InTile("target", "input")} {
+			// A sheet covers the control until it is tapped, as that of "Why?" or of a refusal does.
+			b.Eval(`document.body.append(Object.assign(document.createElement("button"), { onclick() { this.remove(); } })), document.body.lastChild.style.cssText = "position: fixed; inset: 0; width: 100%; height: 100%; z-index: 99"`)
+			b.TouchTwice(control)
+		}
+		requireSent(t, b, dir, map[string]uint64{"armed": before["armed"].Out, "target": before["target"].Out})
+		b.Sees(InTile("target", ".big"), "20.5")
+	})
+}
+
+// Chromium lets no page cancel a touch that stops a flick, and the test says the same of its own.
+func TestATouchThatStopsAFlickLeavesASlider(t *testing.T) {
+	onEachDevice(t, controls, func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "mum"))
+		b.Sees(InTile("target", ".big"), "20.5")
+		before := Fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["target"].Out
+		b.Eval(`addEventListener("touchstart", (event) => Object.defineProperty(event, "cancelable", { value: false }), { capture: true, once: true })`)
+		b.Drag(InTile("target", "input"), 0.95)
+		requireSent(t, b, dir, map[string]uint64{"target": before})
+		b.Sees(InTile("target", ".big"), "20.5")
+	})
+}
+
+func TestATapOnAWarningSetsNothingBehindIt(t *testing.T) {
+	onEachDevice(t, controls, func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "mum"))
+		b.Sees(InTile("armed", ".big"), "Off")
+		hit := b.Eval(`(() => {
+			const notice = Object.assign(document.getElementById("notice"), { hidden: false, textContent: "The house is not answering." });
+			const { x, y, width, height } = notice.getBoundingClientRect();
+			return document.elementFromPoint(x + width / 2, y + height / 2).id;
+		})()`)
+		if hit != "notice" {
+			t.Errorf("a finger on the warning touches %q", hit)
+		}
+	})
+}

@@ -64,3 +64,49 @@ func TestRevokingANameVoidsItsUnusedLinkAtAnyHost(t *testing.T) {
 	WithPass(t, like, link).Expect("POST /v1/page/login", "", 401, "has been revoked")
 	SignedIn(t, like, HomeLink(t, laptop.Dir, "--for", "guest")).Expect("GET /v1/page/now", "", 200, "")
 }
+
+func TestAScreenGetsNoFailureThatCouldQuoteWhatIsHiddenFromIt(t *testing.T) {
+	onEachDevice(t, lines(`input "code" { type = string }; tile "code" { seen_by = ["mum"] }; input "bell" { type = int }; display "door" { from = bell }
+parse "number" {; from = code; type = int;}; output "numbers" { from = number }; display "problems" { from = errors }`), func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "kid", "--screen"))
+		b.Sees("[data-display=door]", "Door")
+		if held := b.Eval("[...document.querySelectorAll('[data-display]')].map((e) => e.dataset.display)"); held != "door" {
+			t.Fatalf("the child's screen has %s", held)
+		}
+		Expect(t, 0, "saved", `"PIN 4711"`, "send", "code", "--dir", dir)
+		b.Open(HomeLink(t, dir, "--for", "mum", "--screen"))
+		b.Sees("[data-display=problems] li", "4711")
+	})
+}
+
+// A join that also feeds a gate has a twin, which the traces of its other readers pass.
+func TestWhyShowsNoHiddenValueThroughATwin(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	Redeploy(t, dir, lines(`input "front" { type = string }; input "back" { type = string }; merge "code" { from = [front, back] }; tile "code" { seen_by = ["mum"] }
+map "lit" {; from = code; to = true;}; output "lamp" { from = lit }; tile "lamp" { why = true }
+variable "away" { start = false }; gate "while_away" {; from = code; by = away;}; output "log" { from = while_away }`))
+	Expect(t, 0, "saved", `"PIN 4711"`, "send", "front", "--dir", dir)
+	Values(t, dir, "lamp", "true")
+	like := Issue(t, dir, "watch")
+	SignedIn(t, like, HomeLink(t, dir, "--for", "kid")).Expect("GET /v1/page/tiles/lamp/why", "", 403, "hidden from them")
+	SignedIn(t, like, HomeLink(t, dir, "--for", "mum")).Expect("GET /v1/page/tiles/lamp/why", "", 200, "4711")
+}
+
+func TestATileThatOnlySendsExplainsNothingElse(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	Redeploy(t, dir, lines(`input "ring" { type = bool }; output "rings" { from = ring }; tile "push" {; set = ring; why = true;}`))
+	SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "kid")).Expect("GET /v1/page/tiles/push/why", "", 400, "only sends")
+}
+
+func TestAChartBehindAHiddenTileExplainsNothing(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	Redeploy(t, dir, lines(`input "weight" { type = float }; tile "weight" { seen_by = ["mum"] }; map "rounded" {; from = weight; to = round(value);}
+history "trend" { from = rounded }; tile "trend" { why = true }`))
+	SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "kid")).Expect("GET /v1/page/tiles/trend/why", "", 403, "hidden from them")
+}

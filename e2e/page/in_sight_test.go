@@ -169,3 +169,64 @@ func TestAnOldBrowserIsToldSo(t *testing.T) {
 		b.Sees("#dock", "too old")
 	})
 }
+
+func TestAValueIsPaintedBeforeAnotherDisplayScrollsItAway(t *testing.T) {
+	onEachDevice(t, lines(`input "bell" { type = int }; display "door" { from = bell }; display "notes" { from = note }
+map "note" {; from = bell; to = "`+strings.Repeat("Parcel rules. ", 400)+`";}`), func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "hall", "--screen"))
+		b.Sees("[data-display=door]", "Door")
+		b.Sees("[data-display=notes]", "Notes")
+		b.Eval(`window.painted = false, (function look() {
+			const [ring, box] = ["[data-display=door] li", "#screen-cards"].map((s) => document.querySelector(s)?.getBoundingClientRect());
+			painted ||= ring && Math.min(ring.bottom, box.bottom) - Math.max(ring.top, box.top) > 10;
+			requestAnimationFrame(look);
+		})()`)
+		Expect(t, 0, "saved", "41", "send", "bell", "--dir", dir)
+		if awaitShown(t, dir, "door", 1); b.Eval("painted") != "true" {
+			t.Error("the ring counts as shown, and was in sight in no frame")
+		}
+	})
+}
+
+const door = `
+input "bell" { type = int }
+display "door" { from = bell }`
+
+func openDoorScreen(t *testing.T, b *Tab, dir string) {
+	b.Open(HomeLink(t, dir, "--for", "hall", "--screen"))
+	b.Sees("[data-display=door]", "Door")
+}
+
+// See journal/bugs/burst-to-a-screen-is-dropped.md, also for the next.
+func TestAnOpenScreenShowsAllOfABurst(t *testing.T) {
+	onEachDevice(t, door, func(t *testing.T, b *Tab, dir string) {
+		openDoorScreen(t, b, dir)
+		b.Eval(`window.missed = false, new MutationObserver(() => (missed ||= document.body.textContent.includes("not kept"))).observe(document.body, { childList: true, subtree: true })`)
+		Expect(t, 0, "saved", Numbers(1, 1000), "send", "bell", "--dir", dir)
+		if awaitShown(t, dir, "door", 1000); b.Eval("missed") == "true" {
+			t.Error("an open screen missed values")
+		}
+		Expect(t, 0, "Nothing is lost", "", "losses", "--dir", dir)
+	})
+}
+
+func TestLossesCountsWhatADisplayDroppedUnshown(t *testing.T) {
+	onEachDevice(t, door, func(t *testing.T, b *Tab, dir string) {
+		Expect(t, 0, "saved", Numbers(1, 30), "send", "bell", "--dir", dir)
+		openDoorScreen(t, b, dir)
+		awaitShown(t, dir, "door", 30)
+		Expect(t, 0, "its keep dropped 10 values that no screen had shown", "", "losses", "--dir", dir)
+		Succeed(t, "health", "--dir", dir)
+		Succeed(t, "dismiss", "--dir", dir)
+		Expect(t, 0, "Nothing is lost", "", "losses", "--dir", dir)
+	})
+}
+
+func TestACardCountsTheWaitingValuesThatItHasNoRoomToList(t *testing.T) {
+	onEachDevice(t, lines(`input "bell" { type = int }; display "door" {; from = bell; keep = 100;}`), func(t *testing.T, b *Tab, dir string) {
+		Expect(t, 0, "saved", Numbers(1, 60), "send", "bell", "--dir", dir)
+		openDoorScreen(t, b, dir)
+		awaitShown(t, dir, "door", 60)
+		b.Sees("[data-display=door] .caption-line", "40 earlier values not listed")
+	})
+}

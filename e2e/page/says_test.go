@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
@@ -198,4 +199,84 @@ func TestWhySaysThatAGateHadNotBeenOpenedOrShutYet(t *testing.T) {
 	Expect(t, 0, "saved", "false", "send", "armed", "--dir", dir)
 	Expect(t, 0, "saved", "2", "send", "door", "--dir", dir)
 	says("took 2 and stopped it, while it was shut")
+}
+
+// See journal/bugs/screen-lacks-the-time-of-a-ring.md, also for the next.
+func TestARingThatWasShownEarlierHasItsTime(t *testing.T) {
+	onEachDevice(t, door, func(t *testing.T, b *Tab, dir string) {
+		Expect(t, 0, "saved", "41", "send", "bell", "--dir", dir)
+		Values(t, dir, "door", "41")
+		openDoorScreen(t, b, dir)
+		b.Sees("[data-display=door] li.earlier", "41")
+		b.Sees("[data-display=door] .remarks", ":")
+		b.Sees("[data-display=door] .remarks", "hown earlier")
+	})
+}
+
+func TestARingFromBeforeAnyScreenWasPairedHasItsOwnTime(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	Redeploy(t, dir, door)
+	Succeed(t, "offer", "--drop", "display", "--dir", dir)
+	Eventually(t, "no host for the display", func() bool { return strings.Contains(Succeed(t, "why", "door", "--dir", dir), "does not run") })
+	before := time.Now()
+	Expect(t, 0, "saved", "41", "send", "bell", "--dir", dir)
+	rung := time.Now()
+	s, err := openScreen(SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "hall", "--screen")))
+	Must(t, err)
+	defer s.close()
+	s.expect(`"41"`)
+	line := Decode[struct{ Values []struct{ Time int64 } }](t, s.lines.Text())[0]
+	if at := line.Values[0].Time; at < before.UnixMilli()-100 || at > rung.UnixMilli() {
+		t.Errorf("the ring of %v is dated %v", rung, time.UnixMilli(at))
+	}
+}
+
+// See journal/bugs/picture-of-several-sources-is-not-kept.md.
+func TestATileKeepsTheNewestPictureOfSeveralSources(t *testing.T) {
+	onEachDevice(t, lines(`input "a" { type = bytes }; input "b" { type = bytes }; display "door" { from = [a, b] }; tile "door" {}`), func(t *testing.T, b *Tab, dir string) {
+		for n, input := range []string{"a", "b", "a"} {
+			sendPicture(t, dir, input, noise(8+n))
+			Succeed(t, "recv", "door", "--count", "1", "--dir", dir)
+			if n == 0 {
+				b.Open(HomeLink(t, dir, "--for", "mum"))
+			}
+			b.Await(fmt.Sprint("document.querySelector('.frame img')?.naturalWidth == ", 8+n))
+		}
+	})
+}
+
+// See journal/bugs/misspelt-screen-or-person-deploys.md.
+func TestADeployNamesScreensAndPeopleThatNobodyIsSignedInAs(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "mum", "--offer", "kitchen"))
+	deploy := func(screen, person string) string {
+		program := fmt.Sprintf(`input "bell" { type = int }; display "door" {; from = bell; prefer = [%q, "mum"];}; tile "bell" { seen_by = [%q] }`, screen, person)
+		return Succeed(t, "deploy", Write(t, "slips.hcl", lines(program)), "--yes", "--dir", dir)
+	}
+	if said := deploy("kichen", "Mum"); !strings.Contains(said, "no sign-in has these names yet: Mum, kichen") {
+		t.Errorf("the deploy said %s", said)
+	}
+	if said := deploy("kitchen", "mum"); strings.Contains(said, "sign-in") {
+		t.Errorf("the deploy said %s", said)
+	}
+}
+
+func TestATimeGetsItsDateAtMidnight(t *testing.T) {
+	onEachDevice(t, door+lines(`; map "last_ring" {; from = bell; to = now;}; tile "last_ring" {}`), func(t *testing.T, b *Tab, dir string) {
+		openDoorScreen(t, b, dir)
+		Expect(t, 0, "saved", "41", "send", "bell", "--dir", dir)
+		places := []string{"[data-display=door] .remarks", InTile("last_ring", ".big")}
+		for _, place := range places {
+			b.Sees(place, ":")
+		}
+		month := b.Eval(`new Date().toLocaleString(undefined, { month: "short" })`)
+		b.Eval(`window.Date = class extends Date { constructor(time = Date.now() + 86400000) { super(time); } }, 0`)
+		for _, place := range places {
+			b.Sees(place, month)
+		}
+	})
 }

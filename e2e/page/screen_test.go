@@ -89,7 +89,9 @@ tile "door" { seen_by = ["phone", "fridge"] }`)
 	second.confirm(second.expect(`"text":"f"`))
 
 	pi.Do("token", "revoke", "page:fridge")
-	first.expect(`"earlier":{"seq":6,"parts":[{"text":"f"}]}`)
+	if first.expect(`"earlier":{"seq":6,"time":`); !strings.Contains(first.lines.Text(), `"parts":[{"text":"f"}]}`) {
+		t.Errorf("the screen got %s", first.lines.Text())
+	}
 	if _, err := openScreen(fridge); err == nil {
 		t.Error("a revoked screen has opened")
 	}

@@ -26,7 +26,7 @@ func TestAReadableRemoteHolderRecoversItsBodyOnlyOnceTheHomeIsGone(t *testing.T)
 	t.Parallel()
 	oak, old, nas := Mains(t, "oak"), Mains(t, "old"), Mains(t, "nas")
 	for _, d := range []*Device{oak, old, nas} {
-		d.Impose("ceiling", 5)
+		d.Impose("readable_remote", true)
 	}
 	old.Join(oak.Found("storage"), "storage")
 	nas.Enrol(Fetch[struct{ Code string }](t, "invite", "--remote", "--dir", old.Dir).Code, "storage")

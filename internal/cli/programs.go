@@ -236,4 +236,7 @@ func showDeployment(p *page, deployment *api.Deployment) {
 	for pair := range slices.Chunk(detailed, 2) {
 		p.line("%s\t%s", pair[0], pair[1])
 	}
+	if len(deployment.Strangers) > 0 {
+		p.line("note\tno sign-in has these names yet: %s", brief(deployment.Strangers))
+	}
 }

@@ -65,7 +65,11 @@ func (a *app) losses() *cobra.Command {
 			p.line("lost\terrors\t%d failed values\tdropped unread from the error stream", losses.DroppedFailures)
 		}
 		for _, u := range losses.Unseen {
-			p.line("possible\t%s\t%s\t%s", u.Component, u.Time.Local().Format(time.DateTime), u.Cause)
+			word := "possible"
+			if u.Certain {
+				word = "dropped"
+			}
+			p.line("%s\t%s\t%s\t%s", word, u.Component, u.Time.Local().Format(time.DateTime), u.Cause)
 		}
 		showPossible(p, possible, all)
 		showSummed(p, losses.Summed)

@@ -45,6 +45,8 @@ type Conditions struct {
 	Unpacked     bool     `json:"unpacked,omitempty"`      // the folder is from an archive and has no original, so it can be vouched for
 	// Ceiling stands for Options.Ceiling, so that one build can play an upgrade.
 	Ceiling version.Number `json:"ceiling,omitempty"`
+	// ReadableRemote leaves a remote holder readable, as one is that joined before version 6.
+	ReadableRemote bool `json:"readable_remote,omitempty"`
 }
 
 // Duration is a time.Duration whose text form is such as "4ms".

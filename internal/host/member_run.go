@@ -170,6 +170,7 @@ func (l *MemberRun) open() {
 		Needs:     l.body.needs,
 		Arrears:   &l.loans,
 		SetsAside: true,
+		Tuning:    body.Tuning{ReadableRemote: h.lab != nil && h.lab.current.Load().ReadableRemote},
 		Load:      func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}
 	if config.Storage, config.NoStorage = l.mount.share(l.body.share); config.Storage != nil {

@@ -1,11 +1,21 @@
-# A burst to an open screen is dropped, and `losses` does not say so
+# A burst to an open screen was dropped, and `losses` did not say so
 
-**Open. Found by** an independent tester (a model), in Chromium.
+**Found by** an independent tester (a model), in Chromium.
 
-**How it shows.** Of 30 values that were sent at once to a display with the default `keep`, an open and healthy screen missed nine. The card [says how many were not kept](value-counts-as-shown-unseen.md), but `bodyline losses` says that nothing is lost.
+**How it showed.** Of 30 values that were sent at once to a display with the default `keep`, an open and healthy screen missed nine. The card [said how many were not kept](value-counts-as-shown-unseen.md), but `bodyline losses` said that nothing was lost.
 
-**Cause.** `judge.Gone` lets all but the newest `keep` values go as soon as they are written, and a screen gets 16 at a time. The Body keeps no count of the values that `keep` dropped before anybody took them.
+**Cause.** `judge.Gone` let all but the newest `keep` values go as soon as they were written, and a screen gets 16 at a time. The Body kept no count of the values that `keep` dropped before anybody took them.
 
-**A fix** has not been tried. The judge would have to hold values past `keep` while a screen has the display, with a bound for a screen that is always slower than its source, and count those that it drops. Both change what a replica stores, so they need a new record and a checker in the simulator. Until then, give the display a `keep` as large as its bursts.
+**Fix.** From version 7, the record that gives a display to a screen also suspends its count. The leader then expires only what is both beyond that count and over 30 s old. A screen's confirmation says how many values it was not given, and the judge adds them to one entry of `losses` for each display. That entry does not fail `health`, since the program chose its `keep`.
 
-**Test.** `TestKnownFaultsOfThePage`, marked.
+| Bound for a screen that is always slower than its source | Why it stands or lost |
+|---|---|
+| None | It lost. The screen would fall behind for ever, and fill the Body. |
+| A larger count, such as 1,000 | It lost. A camera's screen would be minutes behind, and a larger burst would still be cut. |
+| An age | It stands. Such a screen is up to 40 s behind, since the leader looks every 10 s. |
+
+A `keep` below the default is left as it is. Whoever writes `keep = 1` for a camera wants the newest picture, and not half a minute of old ones.
+
+Drops are listed only once a screen has shown a later value. A reader learns of them from the gap in its numbers, as before.
+
+**Tests.** `TestAnOpenScreenShowsAllOfABurst` and `TestLossesCountsWhatADisplayDroppedUnshown` failed before. `TestADisplayKeepsABurstOnlyWhileAScreenHasItAndNotForEver` has the bound, and the simulator's story `screens` has such a display under faults.

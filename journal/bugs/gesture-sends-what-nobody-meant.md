@@ -11,3 +11,18 @@
 One older test required the field to go back after a refusal, and now requires the typed text.
 
 **Tests.** `TestScrollingFromASliderSendsNothing` and `TestADoubleTapSendsOneValue`, at a phone's and a tablet's size. The second dates its touches itself, so a busy machine does not stretch the gap.
+
+## One guard for the page
+
+A second independent tester (a model) broke that fix in four ways.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A double tap on Close, on OK, or on a button whose display grew and moved the tiles, flipped another tile's switch. | Each control had a guard of its own, which had not seen the first tap. | `gestures.js` notes every press on the page. One within 500 ms of the last, on the same element or within 24 pixels, sets no control. |
+| A double tap on Set sent 4.50 twice. | The guard compared the typed text, and the page had rewritten it to 4.5 in between. | The same. Only typing begins a new gesture. |
+| A finger that stopped a flicked page on a slider set it. | The browser cancels no pointer then. | Chromium marks such a touch as one that cannot be cancelled, and the slider ignores it. |
+| A tap on the warning that the house is not answering switched what lay behind it. | The warning let touches through. | It takes them. |
+
+We first had a slider wait for its click, which the browser withholds when a touch stops a flick. But it gives none for a true tap on a slider either.
+
+**Tests.** `TestTheSecondHalfOfADoubleTapSetsNothingThatCameUnderTheFinger`, `TestADoubleTapSendsTextThatThePageRewritesOnce`, `TestATouchThatStopsAFlickLeavesASlider` and `TestATapOnAWarningSetsNothingBehindIt`. The third marks its touch itself. The tester's script flicks a real page, and passes too.

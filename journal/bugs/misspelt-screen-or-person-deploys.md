@@ -1,11 +1,11 @@
-# A misspelt screen or person deploys without a word
+# A misspelt screen or person deployed without a word
 
-**Open. Found by** an independent tester (a model).
+**Found by** an independent tester (a model).
 
-**How it shows.** `prefer = ["kichen"]` and `seen_by = ["Mum"]` deploy, though the screen offers `kitchen` and the sign-in is for `mum`. The display then goes to any screen, and mum lacks the tile.
+**How it showed.** `prefer = ["kichen"]` and `seen_by = ["Mum"]` deployed, though the screen offered `kitchen` and the sign-in was for `mum`. The display then went to any screen, and mum lacked the tile.
 
-**Cause.** Nothing compares those names with the Body's sign-ins.
+**Cause.** Nothing compared those names with the Body's sign-ins.
 
-**A fix** has not been tried. A deploy should name them, and not refuse, since a program often comes before its sign-ins.
+**Fix.** A deploy and its dry run list the names that no sign-in has. They do not refuse, since a program often comes before its sign-ins, and a misspelt name hides a tile and never shows one.
 
-**Test.** `TestKnownFaultsOfThePage`, marked.
+**Test.** `TestADeployNamesScreensAndPeopleThatNobodyIsSignedInAs` failed before.

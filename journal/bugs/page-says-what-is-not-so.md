@@ -11,7 +11,7 @@
 | A tile with `set` and no `from` had no state and no "Why?". | The default for `from` applied only without `set`. | From language 7, it shows the component of its name, if that has the type that it sends. Programs may have relied on a name that fits nothing, so such a tile still only sends. |
 | An action in doubt showed only its raw request. | The page ignored `cause`. | It shows the cause first. |
 | Half the taps on an hourly sensor's chart gave only a time. | The cursor could pick the empty row at which a line breaks. | The nearer reading stands in. |
-| A picture display's tile said "The last picture is not kept". | The screen acknowledged the only copy. | From language 7, the tile adds a keeper for what the output reads. [With several sources it cannot](picture-of-several-sources-is-not-kept.md). |
+| A picture display's tile said "The last picture is not kept". | The screen acknowledged the only copy. | From language 7, the tile adds a keeper for what the output reads. [Several sources came later](picture-of-several-sources-is-not-kept.md). |
 | A screen ignored `digits`, gave times in UTC, and kept an old label after a deploy. | The host made all the words, and sent labels only when displays moved. | The host rounds, the browser words a time, and the next beat after a deploy has the labels. |
 | `why` said nothing of values that waited for a screen, while a host offered `display`. | It counted unacknowledged values only for effects. | It counts a display's too. |
 | A gate whose `by` had no value "stopped it", with no reason. | There were words only for true and false. | The trace says that nothing had yet come to open or shut it. |

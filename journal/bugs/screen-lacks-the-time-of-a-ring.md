@@ -1,11 +1,13 @@
-# A screen lacks the time of a ring
+# A screen lacked the time of a ring
 
-**Open. Found by** an independent tester (a model), in Chromium.
+**Found by** an independent tester (a model), in Chromium.
 
-**How it shows.** A screen that opens after a ring has been taken shows it as "Shown earlier", with no time. A ring that came while the display had neither a host nor a paired screen shows the time of pairing.
+**How it showed.** A screen that opened after a ring had been taken showed it as "Shown earlier", with no time. A ring that came while the display had neither a host nor a paired screen showed the time of pairing. A later tester found that a tablet which stays open over midnight gave yesterday's times without a date.
 
-**Cause.** The Body keeps an output's last value without its time. A waiting value has the time at which the display took it, and a display's outbox does not in general keep origins, which have the time of entry.
+**Cause.** The Body keeps an output's last value without its time, and a waiting value has the time at which the display took it. The page worded a time once, as it drew it.
 
-**A fix** has not been tried. It would store both times, under a new version. A trace often has them, but is not kept for every value.
+**Fix.** When a display comes to a screen, the host asks once for its traces, which have each value's own time. That costs one trip to the leader for each display, and at most a second in all. The page words its times again when the date changes.
 
-**Test.** `TestKnownFaultsOfThePage`, marked.
+We did not store the two times, which would have cost every value of every display. So a value that came in a flood, which has no trace, still has no time or that of its display.
+
+**Tests.** `TestARingThatWasShownEarlierHasItsTime` and `TestARingFromBeforeAnyScreenWasPairedHasItsOwnTime` failed before, as did `TestATimeGetsItsDateAtMidnight`.

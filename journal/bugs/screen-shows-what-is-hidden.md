@@ -15,3 +15,16 @@
 **Cost.** A doorbell behind a gate that a hidden variable opens leaves the child's screen too, until it gets a tile.
 
 **Test.** `TestAScreenGetsNoDisplayOfWhatIsHiddenFromIt`.
+
+## Three more ways
+
+A second independent tester (a model) found these.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A child's "Why?" showed every value of a hidden block that also fed a gate. | The trace passed that block's twin, whose name is another. Screens allowed for twins, and "Why?" had its own walk that did not. | Both ask `Graph.Reveals`. |
+| A display of `errors` showed a hidden value that had failed. | No connection leads to `errors` or `troubles`. | Whatever reads either counts as reached by all that is hidden. |
+| The route behind "Why?" gave the whole program's values for a tile that only sends. | A question without a component is about all. | It is refused. |
+| That route told what waited in front of a chart, hidden or not. | A tile without traces had no causes to compare. | It goes by what the tile shows (`TestAChartBehindAHiddenTileExplainsNothing`). |
+
+**Tests.** `TestWhyShowsNoHiddenValueThroughATwin`, `TestAScreenGetsNoFailureThatCouldQuoteWhatIsHiddenFromIt` and `TestATileThatOnlySendsExplainsNothingElse` failed before.

@@ -12,3 +12,10 @@
 **Tests.** `TestAValueShowsAboveAnOpenSheet`, `TestEachLatestValueShowsWholeOnACrowdedScreen`, `TestACardSaysHowManyValuesAreOutOfSightOrNotKept` and `TestAScreenWhoseResponseHasDiedOpensAnother`.
 
 During an upgrade, a new page that is served by an old host gets no empty lines, so it opens its response again every 3 s while it is idle.
+
+## Scrolled away before a frame
+
+A second independent tester (a model) rang once, which gave a picture on one display and a long note on another. The picture was confirmed, and had been in sight in no frame. The page waited for a paint only if its cards already overflowed, and it was the next value that made them do so.
+It now always waits, which costs two frames for each display that has news. `TestAValueIsPaintedBeforeAnotherDisplayScrollsItAway` failed before, at a phone's size.
+
+That tester also had 60 rings wait under a `keep` of 100. All were confirmed, 20 were listed, and the card counted only those. It now also counts what a burst pushes off its list (`TestACardCountsTheWaitingValuesThatItHasNoRoomToList`).

@@ -48,6 +48,8 @@ type stay struct {
 	waiting   []record.Chunk
 	// The screen has been given the values up to given, and has confirmed those up to confirmed.
 	given, confirmed uint64
+	// missed counts the values that the last of those it was given have skipped.
+	missed uint64
 	// saving is set while a record.Shown is unanswered.
 	saving bool
 }
@@ -154,6 +156,7 @@ func (st *stay) advance() {
 		return
 	}
 	var values []ScreenValue
+	before := st.given
 	for len(st.waiting) > 0 {
 		chunk := st.waiting[0]
 		if next := max(st.given, st.Dropped) + 1; chunk.Last() >= next {
@@ -174,6 +177,7 @@ func (st *stay) advance() {
 		st.following.Done(len(chunk.Values))
 	}
 	if len(values) > 0 {
+		st.missed = st.given - before - uint64(len(values))
 		st.screen.show(Scene{Held: []screen.Held{st.Held}, Values: values})
 	} else if len(st.waiting) > 0 { // Those that it might have shown are gone, so it asks to go further.
 		st.save()
@@ -194,6 +198,9 @@ func (s *Screen) Confirm(tenure, seq uint64) {
 func (st *stay) save() {
 	st.saving = true
 	shown := record.Command{Shown: &record.Shown{Tenure: st.Tenure, Seq: st.confirmed}}
+	if st.screen.gateway.member.View().Version >= record.BurstsSince {
+		shown.Shown.Missed = st.missed
+	}
 	st.screen.gateway.Submit(st.screen.by, shown, func(result record.Result, err *service.Error) {
 		if st.saving = false; err == nil { // Otherwise the tenure is over, or follow tries again under the next leader.
 			st.Showing = *result.Showing

@@ -163,6 +163,8 @@ type StreamProgress struct {
 	Duty     *record.Duty `json:"e,omitempty"`
 	// FromOutside is set for the inbox of a source that a deploy has moved from another broker to the Body's own.
 	FromOutside bool `json:"from_outside,omitempty"`
+	// Screened is set while a screen has the display whose outbox this is.
+	Screened bool `json:"screened,omitempty" since:"7"`
 }
 
 // New returns the Metadata of a Body that is yet to be founded.

@@ -14,7 +14,7 @@ func (b *Metadata) Gone(stream int) uint64 {
 	switch {
 	case stream == graph.ErrorStream && !b.KeepsReports:
 		keep = KeptErrors
-	case stream != graph.ErrorStream && b.Expires(stream):
+	case stream != graph.ErrorStream && b.Expires(stream) && !b.AwaitsScreen(stream):
 		keep = b.Graph.Components[b.Graph.Streams[stream].Owner].KeepCount
 	}
 	if keep > 0 && head > keep {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // A screen takes a display's values from its outbox, beside any reader. So a move between screens needs no plan, and stops no
@@ -18,6 +19,16 @@ func (b *Metadata) DisplayOutbox(flow uint64) int {
 		}
 	}
 	return graph.None
+}
+
+// AwaitsScreen reports whether an outbox keeps values beyond its count, until the leader expires those that a screen is too slow for.
+// A count below the default asks for the newest values only, as of a camera.
+func (b *Metadata) AwaitsScreen(stream int) bool {
+	if !b.Flows[stream].Screened {
+		return false
+	}
+	owner := &b.Graph.Components[b.Graph.Owner(stream)]
+	return owner.IsDisplay() && owner.KeepCount >= shape.DisplayKeep
 }
 
 // moveDisplays also forgets those that deploys have removed.
@@ -39,6 +50,10 @@ func (b *Metadata) moveDisplays(moves []record.ScreenMove) *record.Rejection {
 			continue
 		}
 		flow, last := &b.Flows[stream], showings[i]
+		if gone := b.Gone(stream); move.Awaited && gone > flow.Acked { // What is gone stays so.
+			flow.Dropped = gone
+		}
+		flow.Screened = move.Awaited
 		showings[i] = record.Showing{Flow: move.Flow, Session: move.Session, Again: max(last.Again, min(last.Through, flow.Head))}
 		if move.Session != 0 {
 			showings[i].Tenure, showings[i].Shown = b.newID(), flow.Acked
@@ -61,11 +76,27 @@ func (b *Metadata) noteShown(shown *record.Shown) (record.Result, *record.Reject
 	if shown.Seq > min(showing.Through, flow.Head) {
 		return record.Result{}, record.Reject(record.Invalid, "the screen cannot have shown number %d", shown.Seq)
 	}
+	if shown.Missed > 0 && shown.Seq > max(showing.Shown, flow.Acked) { // A reader may have taken some of those.
+		b.noteUnshown(stream, shown.Missed-min(shown.Missed, flow.Acked-min(flow.Acked, showing.Shown)))
+	}
 	showing.Shown, flow.Acked = max(showing.Shown, shown.Seq), max(flow.Acked, shown.Seq)
 	b.extendShowing(&showing, stream)
 	b.Showings = slices.Clone(b.Showings)
 	b.Showings[i] = showing
 	return record.Result{Showing: &showing}, nil
+}
+
+// noteUnshown lists what a display has dropped, together with any earlier count that has not been dismissed.
+func (b *Metadata) noteUnshown(stream int, count uint64) {
+	if count == 0 {
+		return
+	}
+	loss := record.Loss{Component: b.Graph.Components[b.Graph.Owner(stream)].Name, Time: b.Time, Unseen: "unshown", Unshown: count}
+	if i := slices.IndexFunc(b.Losses, func(l record.Loss) bool { return l.Component == loss.Component && l.Unshown > 0 && !l.Dismissed }); i >= 0 {
+		loss.Unshown += b.Losses[i].Unshown
+		b.Losses = slices.Delete(b.Losses, i, i+1)
+	}
+	b.AddLoss(loss)
 }
 
 // extendShowing lets a screen show what waits now, or else the next value as soon as that comes.

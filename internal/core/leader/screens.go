@@ -66,7 +66,7 @@ func (l *Leader) pollScreens() {
 		if state.Graph.Components[c].IsDisplay() {
 			flow := state.Flows[state.Graph.Nodes[c].Outbox].ID
 			if chosen := screen.Choose(paired, open, state.Graph, c, sessions[flow]); chosen != sessions[flow] {
-				moves = append(moves, record.ScreenMove{Flow: flow, Session: chosen})
+				moves = append(moves, record.ScreenMove{Flow: flow, Session: chosen, Awaited: chosen != 0 && state.View.Version >= record.BurstsSince})
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -78,6 +79,13 @@ func (l *Ledger) Outlived(stream int, now int64) uint64 {
 	gone := l.Gone(stream)
 	if gone >= l.Flows[stream].Head || !l.Expires(stream) {
 		return gone
+	}
+	if l.AwaitsScreen(stream) {
+		head, count := l.Flows[stream].Head, l.Graph.Components[l.Graph.Owner(stream)].KeepCount
+		if head-gone <= count {
+			return gone
+		}
+		return min(head-count, l.lastBefore(stream, gone, now-int64(timing.ScreenPatience)))
 	}
 	keep := l.View.Settings.ErrorsKeep
 	if stream != graph.ErrorStream { // Gone has applied an output's count already

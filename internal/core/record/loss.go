@@ -17,6 +17,8 @@ type Loss struct {
 	Unseen string `json:"unseen,omitempty"`
 	// Webhooks, if set, counts those of an input that were not confirmed. Unseen then describes the last.
 	Webhooks uint64 `json:"webhooks,omitempty" since:"6"`
+	// Unshown, if set, counts the values of a display that its keep dropped before anybody took them. Unseen then only says so.
+	Unshown uint64 `json:"unshown,omitempty" since:"7"`
 	// Refused is set if the source gave the readings up and went on. Epoch is then the next plan's.
 	Refused bool `json:"refused,omitempty" since:"5"`
 	// Held keeps a certain loss from being pushed out by possible ones, until it is Dismissed.

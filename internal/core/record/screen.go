@@ -3,6 +3,9 @@ package record
 // ScreensVersion is the first in which a browser can be a screen.
 const ScreensVersion = 6
 
+// BurstsSince is the first version in which a display keeps a burst for its screen, and what it drops is listed.
+const BurstsSince = 7
+
 // MostShown is how many values of one display a screen may have without having confirmed them.
 const MostShown = 16
 
@@ -11,12 +14,16 @@ type ScreenMove struct {
 	// Flow is the ID of the display's outbox.
 	Flow    uint64 `json:"flow" since:"6"`
 	Session uint64 `json:"session,omitempty" since:"6"`
+	// Awaited has the display keep values beyond its count while that session has it. See Metadata.AwaitsScreen.
+	Awaited bool `json:"awaited,omitempty" since:"7"`
 }
 
 // Shown says that a screen has shown the values of its Tenure up to Seq. Its Result has the Showing as that leaves it.
 type Shown struct {
 	Tenure uint64 `json:"tenure" since:"6"`
 	Seq    uint64 `json:"seq" since:"6"`
+	// Missed counts those since its last Seq that it was not given, since they were no longer kept.
+	Missed uint64 `json:"missed,omitempty" since:"7"`
 }
 
 // Showing is where a display stands with screens.

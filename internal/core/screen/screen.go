@@ -74,16 +74,7 @@ func isHidden(g *graph.Graph, display int, person string) (hidden bool) {
 			secrets = append(secrets, g.Subjects(t)...)
 		}
 	}
-	if hasTile || secrets == nil {
-		return hidden
-	}
-	seen := map[int]bool{}
-	g.Upstream(display, func(c int) bool {
-		again := seen[c]
-		seen[c], hidden = true, hidden || slices.Contains(secrets, shape.Link{Component: c}.Written(g.Components).Component)
-		return !again && !hidden
-	})
-	return hidden
+	return hidden || !hasTile && g.Reveals(display, secrets)
 }
 
 // Showable lists, in order, the displays that one of the paired screens fits, whether or not it is open.
@@ -154,4 +145,35 @@ func (r Roster) Refusals(v *view.View, g *graph.Graph) []view.Refusal {
 		}
 	}
 	return all
+}
+
+// Strangers lists the people and screens that a program names, and that no sign-in has.
+func Strangers(v *view.View, p *shape.Program) []string {
+	people, screens := map[string]bool{}, map[string]bool{}
+	for _, token := range v.Tokens {
+		if person, is := strings.CutPrefix(token.Name, view.PersonPrefix); is {
+			people[person] = true
+		}
+	}
+	for _, token := range Paired(v) {
+		for _, word := range append(slices.Clip(token.Offers), token.ScreenName()) {
+			screens[word] = true
+		}
+	}
+	var strangers []string
+	note := func(names []string, known map[string]bool) {
+		strangers = append(strangers, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return known[name] })...)
+	}
+	for c := range p.Components {
+		note(p.Components[c].Prefers, screens)
+	}
+	for _, t := range p.Tiles {
+		for _, names := range []*[]string{t.SeenBy, t.SetBy} {
+			if names != nil {
+				note(*names, people)
+			}
+		}
+	}
+	slices.Sort(strangers)
+	return slices.Compact(strangers)
 }

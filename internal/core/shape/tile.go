@@ -58,3 +58,6 @@ type Choice struct {
 	Label string `json:"label"`
 	JSON  string `json:"json"`
 }
+
+// DisplayKeep is how many values a display keeps unless it says otherwise.
+const DisplayKeep = 20

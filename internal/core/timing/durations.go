@@ -98,6 +98,8 @@ const (
 	// KeepInterval while the log grows.
 	ReconfigInterval = 100 * time.Millisecond
 	KeepInterval     = time.Second
+	// ScreenPatience is how long values beyond a display's count wait for the screen that has it.
+	ScreenPatience = 30 * time.Second
 	// While values flow, the leader looks for those past their keep every ExpiryInterval, and has the replicas compare their states every AuditInterval.
 	ExpiryInterval = 10 * time.Second
 	AuditInterval  = time.Minute

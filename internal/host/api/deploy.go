@@ -19,8 +19,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -218,12 +220,12 @@ func deployChecked(r *Request, checked *shape.Program, request api.DeployRequest
 			answer, err := access.Ask(ctx, r.Body, body.Question{Preview: checked, Current: true})
 			return record.Result{Changes: answer.Changes, Frontier: answer.Frontier}, err
 		})
-		return deployment(checked, changes), err
+		return deployment(r.Body.View(), checked, changes), err
 	}
 	changes, err := whenFinished(r.Context(), request.Discard, func(ctx context.Context) (record.Result, error) {
 		return access.Submit(ctx, r.Body, record.Command{Deploy: &record.Deploy{Program: checked, Discard: request.Discard}})
 	})
-	report := deployment(checked, changes)
+	report := deployment(r.Body.View(), checked, changes)
 	if err != nil {
 		if failure := access.AsFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
 			return nil, api.Errorf(api.Unconfirmed, "%s", failure.Reason)
@@ -242,8 +244,8 @@ func deployChecked(r *Request, checked *shape.Program, request api.DeployRequest
 	return report, nil
 }
 
-func deployment(checked *shape.Program, changes []record.Change) *api.Deployment {
-	report := &api.Deployment{Kept: []string{}, Changes: append([]record.Change{}, changes...)}
+func deployment(v *view.View, checked *shape.Program, changes []record.Change) *api.Deployment {
+	report := &api.Deployment{Kept: []string{}, Changes: append([]record.Change{}, changes...), Strangers: screen.Strangers(v, checked)}
 	changed := map[string]bool{}
 	for _, change := range changes {
 		changed[change.Name()] = change.Action != "removed"

@@ -64,8 +64,8 @@ type boardTile struct {
 	Locked bool `json:"locked,omitempty"`
 
 	inbox *value.Type
-	// kept is the component that has its last value.
-	kept string
+	// kept are the components of which one has its last value. Only a picture has several.
+	kept []string
 	// traced is the component at which those chains end.
 	traced string
 	// causes, unless nil, has the only components whose values this person's traces may show.
@@ -79,7 +79,7 @@ func boardOf(program *body.Program) *board {
 	}
 	b.Version, b.Name = program.Hash.Short(), program.Name
 	for _, spec := range tiles.Of(program.Program) {
-		t := &boardTile{Tile: spec, kept: keeperOf(program, &spec)}
+		t := &boardTile{Tile: spec, kept: keepersOf(program, &spec)}
 		if shown, err := value.ParseType(t.Type); err == nil {
 			t.Shows = shown.Required().Kind().String()
 		}
@@ -98,19 +98,22 @@ func boardOf(program *body.Program) *board {
 	return b
 }
 
-// keeperOf prefers the output that keeps a picture for tiles to one whose readers take it.
-func keeperOf(program *body.Program, t *shape.Tile) string {
+// keepersOf prefers the outputs that keep each source's picture for tiles to one whose readers take it.
+func keepersOf(program *body.Program, t *shape.Tile) (names []string) {
 	c, known := program.Index(t.From)
-	if !known || t.As != shape.Picture || len(program.Components[c].From) != 1 {
-		return t.From
+	if !known || t.As != shape.Picture || len(program.Components[c].From) == 0 {
+		return []string{t.From}
 	}
-	link := program.Components[c].From[0].Written(program.Components)
-	source := &program.Components[link.Component]
-	name := strings.TrimSuffix(source.Name+"."+source.Ports[link.Port].Name, ".") + tiles.KeeperSuffix
-	if keeper, kept := program.Index(name); kept && program.Components[keeper].Shown {
-		return name
+	for _, link := range program.Components[c].From {
+		link = link.Written(program.Components)
+		source := &program.Components[link.Component]
+		name := strings.TrimSuffix(source.Name+"."+source.Ports[link.Port].Name, ".") + tiles.KeeperSuffix
+		if keeper, kept := program.Index(name); !kept || !program.Components[keeper].Shown {
+			return []string{t.From}
+		}
+		names = append(names, name)
 	}
-	return t.From
+	return names
 }
 
 // moment is what the tiles show at present.
@@ -224,11 +227,14 @@ func (h *home) show(ctx context.Context, b *board, values *api.Values, marks map
 	}
 	shown := make(map[string]tileValue, len(b.Tiles))
 	for _, t := range b.Tiles {
-		s := byName[t.kept]
+		s := byName[t.kept[0]]
 		if s == nil || t.As == shape.Chart {
 			continue
 		}
 		v := tileValue{Seq: s.Flow.Out, Stopped: marks[t.From] != fresh, Stuck: marks[t.From] == stuck}
+		for _, name := range t.kept[1:] {
+			v.Seq += cmp.Or(byName[name], &api.Standing{}).Flow.Out
+		}
 		if !s.ReadAt.IsZero() {
 			v.ReadAt = s.ReadAt.UnixMilli()
 		}

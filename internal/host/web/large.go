@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/api"
@@ -44,16 +45,16 @@ func (h *home) fieldOfLarge(ctx context.Context, t *boardTile, kept *api.Standin
 	return text
 }
 
-// fieldFrom returns a part of what valueFrom does, with its type. Any part of null is null.
+// fieldFrom returns a part of an output's value with that number, or of a later one, with its type. Any part of null is null.
 func fieldFrom(ctx context.Context, b *host.Body, output *shape.Component, seq uint64, field string) (v value.Value, of *value.Type, err error) {
-	encoded, err := valueFrom(ctx, b, output, seq)
+	chunk, err := chunkFrom(ctx, b, body.Follow{Component: output.Name, Outbox: true, Next: seq, Type: output.Outbox})
 	if err != nil {
 		return v, nil, err
 	}
 	if of, err = value.ParseType(output.Outbox); err != nil {
 		return v, nil, err
 	}
-	if v, err = of.Decode(encoded); err != nil {
+	if v, err = of.Decode(chunk.Values); err != nil {
 		return v, nil, err
 	}
 	for name := range strings.SplitSeq(field, ".") {
@@ -64,30 +65,30 @@ func fieldFrom(ctx context.Context, b *host.Body, output *shape.Component, seq u
 	return v, of, nil
 }
 
-// valueFrom returns an output's value with that number, or a later one, and acknowledges nothing.
-func valueFrom(ctx context.Context, b *host.Body, output *shape.Component, seq uint64) ([]byte, error) {
+// chunkFrom returns the first value that a request gives, as the Values of its chunk. It acknowledges nothing.
+func chunkFrom(ctx context.Context, b *host.Body, request body.Follow) (record.Chunk, error) {
 	run, err := access.Alive(ctx, b)
 	if err != nil {
-		return nil, err
+		return record.Chunk{}, err
 	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	values := make(chan []byte, 1)
+	first := make(chan record.Chunk, 1)
 	var following body.Subscription // The loop owns it.
 	run.Do(func(m *body.Member) {
-		following = m.Follow(body.Follow{Component: output.Name, Outbox: true, Next: seq, Type: output.Outbox}, func(chunk record.Chunk) {
+		following = m.Follow(request, func(chunk record.Chunk) {
 			for encoded := range wire.Each(chunk.Values) {
-				if len(values) == 0 {
-					values <- append([]byte{}, encoded...)
+				if len(first) == 0 {
+					first <- record.Chunk{Time: chunk.Time, Values: slices.Clone(encoded)}
 				}
 			}
 		}, func(err *body.Error) { end(err) })
 	})
 	defer run.Do(func(*body.Member) { following.Close() })
 	select {
-	case encoded := <-values:
-		return encoded, nil
+	case chunk := <-first:
+		return chunk, nil
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return record.Chunk{}, context.Cause(ctx)
 	}
 }

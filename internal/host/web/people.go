@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -35,8 +36,8 @@ func (b *board) narrow(person string) *board {
 	for _, whole := range b.Tiles {
 		if t := *whole; among(t.SeenBy) {
 			if t.Why && own.hidden != nil {
-				t.causes = b.causesOf(&t)
-				t.Why = !slices.ContainsFunc(own.hidden, func(c int) bool { return t.causes[b.program.Components[c].Name] })
+				end, shows := b.program.Index(cmp.Or(t.traced, t.From))
+				t.causes, t.Why = b.causesOf(&t), shows && !b.program.Reveals(end, own.hidden)
 			}
 			t.Locked, t.SeenBy, t.SetBy = !among(t.SetBy), nil, nil
 			own.Tiles, own.byName[t.Name] = append(own.Tiles, &t), &t

@@ -38,18 +38,18 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	}
 	ctx, cancel := context.WithTimeout(ctx, picturePatience)
 	defer cancel()
-	output, err := access.Find(b.Program(), t.kept)
-	if err != nil {
-		return nil, err
-	}
-	of := pictureOf{output, t.Field}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	traffic, err := report.Traffic(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	switch flow := traffic.Components[t.kept]; {
+	output, err := newestOf(ctx, b, t.kept, traffic)
+	if err != nil {
+		return nil, err
+	}
+	of := pictureOf{output, t.Field}
+	switch flow := traffic.Components[output.Name]; {
 	case p.tile == of && p.seq == flow.Out:
 	case flow.Unacknowledged == 0:
 		return nil, api.Errorf(body.Rejected, "the last picture is not kept")
@@ -65,6 +65,29 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 		p.tile, p.seq, p.data = of, flow.Out, data
 	}
 	return p.data, nil
+}
+
+// newestOf returns the keeper that took its value last.
+func newestOf(ctx context.Context, b *host.Body, keepers []string, traffic *api.Traffic) (*shape.Component, error) {
+	newest, latest := keepers[0], int64(0)
+	for _, name := range keepers {
+		flow := traffic.Components[name]
+		if len(keepers) == 1 || flow.Unacknowledged == 0 {
+			continue
+		}
+		keeper, err := access.Find(b.Program(), name)
+		if err != nil {
+			return nil, err
+		}
+		chunk, err := chunkFrom(ctx, b, body.Follow{Component: name, Outbox: true, Next: flow.Out, Type: keeper.Outbox, Glance: true})
+		if err != nil {
+			return nil, err
+		}
+		if chunk.Time >= latest {
+			newest, latest = name, chunk.Time
+		}
+	}
+	return access.Find(b.Program(), newest)
 }
 
 // pictureIn passes only bytes that a browser will draw, and so never a document or a script.

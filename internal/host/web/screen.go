@@ -1,11 +1,11 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +37,8 @@ type tab struct {
 	held     []screen.Held
 	labelled *body.Program
 	tiles    func() *board
+	// times has, by tenure, those of the values that came before it. That goroutine owns it too.
+	times map[uint64]valueTimes
 
 	// mu guards news, which is what the tab has yet to be sent. more is filled when that grows.
 	mu   sync.Mutex
@@ -115,19 +117,9 @@ func mountScreens(server *hostapi.Server, scenes *stage) {
 
 func (t *tab) open(ctx context.Context) error {
 	var refusal *body.Error
-	var before []screen.Held // The loop owns it.
 	err := t.run.Call(ctx, func(m *body.Member) {
 		t.screen, refusal = m.OpenScreen(t.grant.CallerUntil(nil), func(scene body.Scene) {
-			t.push(func() screenLine { return t.lineOf(scene) })
-			if scene.Values != nil {
-				return
-			}
-			for _, held := range scene.Held {
-				if held.Shown > 0 && !slices.ContainsFunc(before, func(old screen.Held) bool { return old.Tenure == held.Tenure }) {
-					go t.recall(ctx, held)
-				}
-			}
-			before = scene.Held
+			t.push(func() screenLine { return t.lineOf(ctx, scene) })
 		})
 	})
 	if refusal != nil {
@@ -136,19 +128,39 @@ func (t *tab) open(ctx context.Context) error {
 	return err
 }
 
-func (t *tab) lineOf(scene body.Scene) screenLine {
+func (t *tab) lineOf(ctx context.Context, scene body.Scene) screenLine {
 	if scene.Values == nil {
-		t.held, t.labelled = scene.Held, t.grant.Body.Program()
+		t.hold(ctx, scene.Held)
 	}
-	return lineOf(scene, t.tiles())
+	line := lineOf(scene, t.tiles())
+	for i := range line.Values {
+		line.Values[i].Time = cmp.Or(t.times[line.Tenure][line.Values[i].Seq], line.Values[i].Time)
+	}
+	return line
+}
+
+// hold looks up what came before each new tenure.
+func (t *tab) hold(ctx context.Context, all []screen.Held) {
+	looking, stop := context.WithTimeout(ctx, screenBeat)
+	defer stop()
+	times := map[uint64]valueTimes{}
+	for _, held := range all {
+		if times[held.Tenure] = t.times[held.Tenure]; times[held.Tenure] != nil {
+			continue
+		}
+		if times[held.Tenure] = timesOf(looking, t.grant.Body, held.Display); held.Shown > 0 {
+			go t.recall(ctx, held, times[held.Tenure][held.Shown])
+		}
+	}
+	t.held, t.times, t.labelled = all, times, t.grant.Body.Program()
 }
 
 // beat is an empty line, unless a deploy may have changed the labels.
-func (t *tab) beat() screenLine {
+func (t *tab) beat(ctx context.Context) screenLine {
 	if len(t.held) == 0 || t.labelled == t.grant.Body.Program() {
 		return screenLine{}
 	}
-	return t.lineOf(body.Scene{Held: t.held})
+	return t.lineOf(ctx, body.Scene{Held: t.held})
 }
 
 func (t *tab) close() {
@@ -172,14 +184,14 @@ func (t *tab) push(line func() screenLine) {
 }
 
 // recall sends the value that a display stands at, so that a thermostat's is not blank after a move.
-func (t *tab) recall(ctx context.Context, held screen.Held) {
+func (t *tab) recall(ctx context.Context, held screen.Held, at int64) {
 	values, _, err := report.Values(ctx, t.grant.Body, ledger.Look{Component: held.Display})
 	if err != nil {
 		return
 	}
 	if s := values.Components[0]; s.Flow.Out == held.Shown && s.Value != nil {
 		t.push(func() screenLine {
-			return screenLine{Tenure: held.Tenure, Earlier: &screenValue{Seq: held.Shown, Parts: partsOfJSON(held.Type, s.Value, t.tiles().tileOf(held.Display))}}
+			return screenLine{Tenure: held.Tenure, Earlier: &screenValue{Seq: held.Shown, Time: at, Parts: partsOfJSON(held.Type, s.Value, t.tiles().tileOf(held.Display))}}
 		})
 	}
 }
@@ -198,7 +210,7 @@ func (t *tab) serve(ctx context.Context, w http.ResponseWriter, first screenLine
 		case <-t.run.Done():
 			return
 		case <-beats:
-			err = encoder.Encode(t.beat())
+			err = encoder.Encode(t.beat(ctx))
 		case <-t.more:
 		}
 		t.mu.Lock()

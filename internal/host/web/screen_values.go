@@ -1,13 +1,19 @@
 package web
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/report"
+	"github.com/hearthnet/bodyline/internal/host/story"
 	"github.com/hearthnet/bodyline/internal/lang/tiles"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -103,4 +109,20 @@ func partOfValue(name string, of *value.Type, v value.Value, t *boardTile) scree
 		text = strings.ToValidUTF8(text[:maxScreenText], "") + "…"
 	}
 	return screenPart{Name: name, Text: text, IsTime: v.Kind() == value.KindTime}
+}
+
+// valueTimes has those of a display's last values, by number, in Unix milliseconds.
+type valueTimes map[uint64]int64
+
+// timesOf goes by the traces. The Body keeps no other time of a value that has been taken, and dates one that waits by when its display first ran.
+func timesOf(ctx context.Context, b *host.Body, display string) valueTimes {
+	times := valueTimes{}
+	traces, err := report.Traces(ctx, b, display, api.TraceQuery{Limit: shape.DisplayKeep}, story.Voice{})
+	if err != nil {
+		return times
+	}
+	for _, trace := range traces.Values {
+		times[trace.Seq] = trace.Time.UnixMilli()
+	}
+	return times
 }

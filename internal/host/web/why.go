@@ -29,6 +29,9 @@ func why(r *hostapi.Request, h *home, t *boardTile) (any, error) {
 	if r.Grant.Role == api.Family && !t.Why { // A trace shows components that have no tile.
 		return nil, api.Errorf(api.Forbidden, "the family may not see what led to %s, unless its tile has why = true and that shows nothing which is hidden from them", t.Label)
 	}
+	if t.From == "" { // The question would be about the whole program.
+		return nil, api.Errorf(api.Rejected, "%s only sends, so nothing has led to it", t.Label)
+	}
 	shown := h.tiles().shownTo(r.Grant)
 	voice, labels := shown.voice()
 	return hostapi.Traces(r, cmp.Or(t.traced, t.From), voice, func(r *hostapi.Request, traces *api.Traces) (any, error) {
@@ -93,7 +96,13 @@ func (b *board) behind(t *boardTile) map[string]bool {
 		return names
 	}
 	names := reached(b.program.Subjects(&t.Tile))
-	for name := range reached(b.hidden) {
+	secrets := slices.Clone(b.hidden)
+	for c := range b.program.Components {
+		if b.hidden != nil && b.program.Components[c].Hears {
+			secrets = append(secrets, c)
+		}
+	}
+	for name := range reached(secrets) {
 		delete(names, name)
 	}
 	return names

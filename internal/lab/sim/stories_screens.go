@@ -35,6 +35,7 @@ display "ticker" {
   from = rings
   keep = 2
 }
+display "chime" { from = rings }
 `
 
 // screenLease is how long a host bears with a silent tab.
@@ -59,6 +60,7 @@ func (w *world) screens() {
 	w.checker.Displays("door", history.Display{Needs: []string{"display"}})
 	w.checker.Displays("recipe", history.Display{Needs: []string{"display", "kitchen"}})
 	w.checker.Displays("ticker", history.Display{Needs: []string{"display"}, Lossy: true})
+	w.checker.Displays("chime", history.Display{Needs: []string{"display"}, Lossy: true})
 	w.remarks = fmt.Sprintf(screensSource, w.workload.Components[w.workload.Inputs[0]].Name)
 	w.deploy()
 	w.settle()
@@ -98,7 +100,7 @@ func (w *world) screens() {
 	w.awaitScreens("hall", "fridge")
 	traffic := w.ask(body.Question{Traffic: true}).Traffic
 	w.await("the screens to show all that has rung", settleLimit, func() bool {
-		return !slices.ContainsFunc([]string{"door", "recipe", "ticker"}, func(display string) bool {
+		return !slices.ContainsFunc([]string{"door", "recipe", "ticker", "chime"}, func(display string) bool {
 			highest, _ := w.checker.Shown(display)
 			return highest < traffic["rings"].Out
 		})

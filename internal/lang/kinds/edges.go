@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 func buildInput(b component.Builder) component.Processor {
@@ -19,13 +20,10 @@ func buildOutput(b component.Builder) component.Processor {
 	return component.Relay{}
 }
 
-// displayed is how many values a display keeps unless it says otherwise.
-const displayed = 20
-
 func buildDisplay(b component.Builder) component.Processor {
 	b.Output(b.From())
 	b.Needs("display")
-	retain(b, displayed)
+	retain(b, shape.DisplayKeep)
 	return component.Relay{}
 }
 

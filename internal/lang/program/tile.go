@@ -407,10 +407,12 @@ func (r *tileReader) keepValue() {
 	stands = stands && r.source.port == "" && r.tile.As != shape.Picture
 	explained := from.Kind != "variable" && (r.tile.Why || from.Presents)
 	if r.source.port == "" && from.Edge == shape.Output {
-		if r.tile.As == shape.Picture && r.language >= picturesSince && len(from.links) == 1 && from.links[0].from != nil { // A screen or a reader takes the output's own.
-			keeper := r.keeperOf(from.links[0])
-			r.ensure(keeper)
-			keeper.Shown = true
+		for _, l := range from.links {
+			if r.tile.As == shape.Picture && r.language >= picturesSince && l.from != nil { // A screen or a reader takes the output's own.
+				keeper := r.keeperOf(l)
+				r.ensure(keeper)
+				keeper.Shown = true
+			}
 		}
 		return
 	} else if _, whole := r.port(r.source); stands && !explained && (r.tile.Field == "" || !tiles.CanGrow(whole)) {

@@ -30,10 +30,21 @@ export function setText(element, text) {
 
 const drawn = new WeakMap();
 
+// A time is worded without its date only on its own day.
+let today = new Date().toDateString();
+setInterval(() => {
+  if (today === (today = new Date().toDateString())) return;
+  for (const time of document.querySelectorAll("time[datetime]")) setText(time, when(time.getAttribute("datetime") ?? ""));
+}, 1000);
+
+// timeOf is an element with a time, whose words stay true while it is in the page.
+/** @param {number | string} time */
+export const timeOf = (time) => Object.assign(el("time", when(time)), { dateTime: new Date(time).toISOString() });
+
 // redraw replaces an element's children only if the facts behind them have changed, so that
 // selection and focus survive a pulse.
 export function redraw(element, facts, build) {
-  const key = JSON.stringify(facts);
+  const key = JSON.stringify([facts, today]);
   if (drawn.get(element) === key) return;
   drawn.set(element, key);
   element.replaceChildren(...build().filter(Boolean));

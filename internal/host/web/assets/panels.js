@@ -110,10 +110,12 @@ export function showAttention({ status, losses, unseen, doubts, all_losses: allL
       ),
     );
     const possible = (losses ?? []).map((l) => note("possible", el("b", l.component), `: any readings from ${l.first} on, taken on ${l.host} before ${when(l.time)}`));
-    const missed = (unseen ?? []).map((u) => note("possible", el("b", u.component), `, ${when(u.time)}: `, el("bdi", u.cause)));
+    const noteOf = (u) => note(u.certain ? "dropped" : "possible", el("b", u.component), `, ${when(u.time)}: `, el("bdi", u.cause));
+    const [dropped, missed] = [true, false].map((certain) => (unseen ?? []).filter((u) => Boolean(u.certain) === certain).map(noteOf));
     return [
       doubtful.length && Object.assign(folded(`The ${counted(allDoubts, "value")} in doubt`, doubtful, allDoubts), { open: true }),
       possible.length && folded(`${counted(allLosses, "stop")} of a source, with no reading known to be lost`, possible, allLosses),
+      dropped.length && folded(`${counted(dropped.length, "display")} with values that no screen showed`, dropped, dropped.length),
       missed.length && folded(`${counted(missed.length, "reason")} why readings may not have reached a source`, missed, missed.length),
     ];
   });

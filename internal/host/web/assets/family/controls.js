@@ -3,32 +3,20 @@
 /** @import { FaceMaker, Value } from "../../types.js" */
 import { button, el, input, redraw } from "../dom.js";
 import { askForNumber, isNumber, numberJSON } from "../numbers.js";
+import { isRepeat, once } from "./gestures.js";
 import { entered, spell } from "./words.js";
 
 // More choices than this make a list.
 const mostButtons = 5;
-// The same gesture again within this many milliseconds is a bounce.
-const bounce = 500;
-
-// bounceGuard returns a test of whether an event is a new gesture. what tells one that means something else from a repeat.
-function bounceGuard() {
-  let last = { what: "", at: -Infinity };
-  return (/** @type {Event} */ { timeStamp: at }, /** @type {string} */ what) => {
-    const isNew = what !== last.what || at - last.at > bounce;
-    last = { what, at };
-    return isNew;
-  };
-}
 
 /** @type {FaceMaker} */
 export function buttons(tile, send) {
   const choices = tile.choices ?? [];
   if (choices.length > mostButtons) return list(tile, send);
-  const isNew = bounceGuard();
-  const all = choices.map(({ label, json }) => button(label, (/** @type {Event} */ event) => isNew(event, json) && send(json)));
+  const all = choices.map(({ label, json }) => button(label, () => send(json)));
   // A lone button is an action, and has no state to show.
   const show = (/** @type {Value} */ { json }) => all.length > 1 && all.forEach((each, i) => (each.ariaPressed = String(json === choices[i].json)));
-  return { below: el("div.segments", all), show };
+  return { below: once(el("div.segments", all)), show };
 }
 
 /** @type {FaceMaker} */
@@ -50,10 +38,7 @@ export function toggle(tile, send) {
   control.onclick = () => send(String(control.ariaChecked !== "true"));
   // While nobody knows which way it stands, either way is offered.
   const either = buttons({ ...tile, choices: [{ label: tile.off ?? "Off", json: "false" }, { label: tile.on ?? "On", json: "true" }] }, send);
-  const below = el("div");
-  // The second tap of a pair can land on the switch that the first has put in the buttons' place. A key's click has no detail.
-  const isNew = bounceGuard();
-  below.addEventListener("click", (event) => isNew(event, event.detail ? "tap" : "key") || event.stopPropagation(), true);
+  const below = once(el("div"));
   return {
     below,
     show({ json, unknown }) {
@@ -81,21 +66,24 @@ export function slider(tile, send) {
     draw(present);
   };
   // The thumb jumps to a finger before the browser knows that it scrolls. That cancels the pointer, and the change still comes when the finger lifts.
-  let [held, scrolls] = [false, false];
+  let [held, unmeant] = [false, false];
   range.addEventListener("pointercancel", () => {
-    scrolls = true;
+    unmeant = true;
     restore();
   });
-  for (const begin of ["pointerdown", "keydown"]) range.addEventListener(begin, () => (scrolls = false));
-  for (const end of ["touchend", "touchcancel"]) range.addEventListener(end, () => setTimeout(() => (scrolls = false)));
+  // A touch that stops a flicked page cannot be cancelled.
+  range.addEventListener("touchstart", ({ cancelable }) => (unmeant ||= !cancelable), { capture: true, passive: false });
+  range.addEventListener("pointerdown", () => (unmeant = isRepeat()));
+  range.addEventListener("keydown", () => (unmeant = false));
+  for (const end of ["touchend", "touchcancel", "mouseup"]) range.addEventListener(end, () => setTimeout(() => (unmeant = false)));
   range.oninput = () => {
-    if (scrolls) return restore();
+    if (unmeant) return restore();
     held = true;
     draw({ json: range.value });
   };
   // A thumb that is put back where it was makes no change.
   for (const end of ["pointerup", "pointercancel", "touchend", "blur", "change"]) range.addEventListener(end, () => (held = false));
-  range.addEventListener("change", () => (scrolls ? restore() : send(range.value)));
+  range.addEventListener("change", () => (unmeant ? restore() : send(range.value)));
   return {
     beside,
     below: range,
@@ -118,15 +106,13 @@ export function entry(tile, send) {
     enterKeyHint: "done",
   });
   if (numeric) askForNumber(field, tile.sends, (tile.min ?? -1) < 0);
-  const form = el("form.submit", field, tile.unit && el("span.unit", tile.unit), el("button.plain", "Set"));
+  const form = el("form.submit", field, tile.unit && el("span.unit", tile.unit), once(el("button.plain", "Set")));
   // What has been typed stays until it is saved, or given up with Escape. Its button stands out meanwhile.
   field.oninput = () => form.classList.add("edited");
   field.onkeydown = ({ key }) => void (key === "Escape" && form.classList.remove("edited"));
-  const isNew = bounceGuard();
   form.onsubmit = async (event) => {
     event.preventDefault();
     const typed = field.value;
-    if (!isNew(event, typed)) return;
     const saved = await send(tile.optional && typed === "" ? "null" : (numeric && numberJSON(typed, tile.sends)) || JSON.stringify(typed));
     if (saved && field.value === typed) form.classList.remove("edited");
   };

@@ -1,7 +1,7 @@
 // A card for each display that this screen has, with its latest value and those before.
 
 /** @import { HeldDisplay, ScreenPart, ScreenValue } from "../../types.js" */
-import { byId, counted, el, setText, when } from "../dom.js";
+import { byId, counted, el, setText, timeOf } from "../dom.js";
 import { fit } from "./fit.js";
 
 // A card keeps more values than come at once.
@@ -82,19 +82,19 @@ async function fromBase64(text) {
 // partOf resolves once a picture is ready to be painted.
 /** @param {ScreenPart} part */
 async function partOf({ name, text = "", is_time: isTime, picture, type }) {
-  if (!picture) return el("p", name && el("span.quiet", name), el("bdi", isTime ? when(text) : text));
+  if (!picture) return el("p", name && el("span.quiet", name), el("bdi", isTime ? timeOf(text) : text));
   const image = Object.assign(new Image(), { alt: name ?? "Picture", src: URL.createObjectURL(new Blob(await fromBase64(picture), { type })) });
   await image.decode().catch(() => (image.alt = "The picture is damaged"));
   return image;
 }
 
-/** @param {ScreenValue} value */
-async function itemOf({ seq, time, again, missed, parts }) {
-  const remarks = [time ? when(time) : "Shown earlier", again && "may have been shown before", missed && `${counted(missed, "value")} before it ${missed > 1 ? "were" : "was"} not kept`];
-  const item = el("li", el("div.parts", await Promise.all(parts.map(partOf))), el("p.remarks", remarks.filter(Boolean).join(" · ")));
+/** @param {ScreenValue} value @param {boolean} earlier */
+async function itemOf({ seq, time, again, missed, parts }, earlier) {
+  const remarks = [time && timeOf(time), earlier && (time ? "shown earlier" : "Shown earlier"), again && "may have been shown before", missed && `${counted(missed, "value")} before it ${missed > 1 ? "were" : "was"} not kept`];
+  const item = el("li", el("div.parts", await Promise.all(parts.map(partOf))), el("p.remarks", remarks.filter(Boolean).flatMap((remark) => [" · ", remark]).slice(1)));
   [item.dataset.seq, item.dataset.missed] = [String(seq), String(missed ?? 0)];
   item.classList.toggle("again", Boolean(again));
-  item.classList.toggle("earlier", !time);
+  item.classList.toggle("earlier", earlier);
   item.classList.toggle("brief", parts.length < 3 && parts.every(({ text = "" }) => text.length <= longestBig));
   return item;
 }
@@ -104,7 +104,7 @@ const cardOf = (/** @type {number} */ tenure) => [...cards.values()].find((card)
 // draw resolves once the latest of the values is in sight at the next frame.
 /** @param {number} tenure @param {ScreenValue[]} values */
 export async function draw(tenure, values) {
-  const added = await Promise.all(values.map(itemOf));
+  const added = await Promise.all(values.map((value) => itemOf(value, false)));
   const card = cardOf(tenure);
   if (!card) {
     added.forEach(drop);
@@ -112,9 +112,13 @@ export async function draw(tenure, values) {
   }
   items(card).filter((item) => Number(item.dataset.seq) >= values[0].seq).forEach(drop);
   added.forEach((item) => card.list.prepend(item));
-  const missed = items(card).reduce((sum, item) => sum + Number(item.dataset.missed), 0);
-  setText(card.state, missed ? `${counted(missed, "earlier value")} not kept` : "");
-  items(card).slice(kept).forEach(drop);
+  const sum = (/** @type {HTMLElement[]} */ list, /** @type {string} */ name) => list.reduce((total, item) => total + Number(item.dataset[name] ?? 0), 0);
+  const [missed, pushedOut] = [sum(items(card), "missed"), items(card).slice(kept)];
+  // What a burst pushes off the list may never have been in sight.
+  if (added.length > 1) added[added.length - 1].dataset.unlisted = String(pushedOut.length + sum(pushedOut, "unlisted"));
+  pushedOut.forEach(drop);
+  const unlisted = sum(items(card), "unlisted");
+  setText(card.state, [missed && `${counted(missed, "earlier value")} not kept`, unlisted && `${counted(unlisted, "earlier value")} not listed`].filter(Boolean).join(" · "));
   card.list.scrollTop = 0;
   fit();
   card.element.scrollIntoView({ block: "nearest" });
@@ -122,7 +126,7 @@ export async function draw(tenure, values) {
 
 /** @param {number} tenure @param {ScreenValue} value */
 export async function drawEarlier(tenure, value) {
-  const [item, card] = [await itemOf(value), cardOf(tenure)];
+  const [item, card] = [await itemOf(value, true), cardOf(tenure)];
   if (!card || items(card).length) return drop(item);
   card.list.append(item);
   fit();

@@ -8,7 +8,7 @@ const [listed, listHeight] = [2, 90];
 
 const cards = () => byId("screen-cards");
 
-export const overflows = () => cards().scrollHeight > cards().clientHeight + 1;
+const overflows = () => cards().scrollHeight > cards().clientHeight + 1;
 
 const lists = () => [...cards().querySelectorAll("ol")];
 

@@ -5,7 +5,6 @@ import { byId, whileHidden } from "../dom.js";
 import { ask, host, sleep } from "../family/reach.js";
 import { call, Refusal, SignedOut } from "../session.js";
 import { draw, drawEarlier, hold, say } from "./cards.js";
-import { overflows } from "./fit.js";
 
 // The tab calls its host this often, in milliseconds. What it hears is current only for the lease after a call that was answered.
 // The host waits longer than that before it gives the tab up.
@@ -81,7 +80,7 @@ async function serve(origin) {
       // The second frame begins once the first has been painted.
       const painted = frame().then(frame);
       painted.then(() => tell({ tenure, seq: values.at(-1)?.seq })).catch(end);
-      if (overflows()) await Promise.race([painted, ended]); // The next value may scroll these out of sight.
+      await Promise.race([painted, ended]); // The next value may scroll these out of sight.
     }
   } catch (error) {
     if (!signal.aborted) throw error;
