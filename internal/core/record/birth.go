@@ -17,8 +17,12 @@ type Birth struct {
 // Entered is when the value entered the Body, plus its planned waits.
 func (b Birth) Entered(clock *view.Clock) int64 { return clock.Likeliest(b.Noted) + b.Outside }
 
-// noticeable is the least lateness that is kept, so that a Body which keeps up saves none.
-const noticeable = int64(time.Second)
+const (
+	// leastKept is the least lateness that is kept, so that a value which is on time saves none.
+	leastKept = int64(time.Millisecond)
+	// noticeable is the least that tells of a stall. A wait behind less still ends by its value's own time.
+	noticeable = int64(time.Second)
+)
 
 // Lateness is what a block keeps of the Birth of a value that it holds back. It is zero if the value is born as its wait ends.
 type Lateness struct {
@@ -41,7 +45,7 @@ func (b Birth) Held(clock *view.Clock, wait time.Duration, end int64) Lateness {
 		if clock.CameInThisRun(b.Noted) { // This wait counts from when that one ended, so that a valve which opens late is not shut at once.
 			late.Before.Run, late.By = b.Run, max(late.By, noticeable)
 		}
-	case late.By < noticeable:
+	case late.By < leastKept:
 		return Lateness{}
 	}
 	return late
@@ -89,6 +93,15 @@ func (l Lateness) Birth(end view.Noted) Birth {
 		return Birth{l.Before, l.Outside}
 	}
 	return Birth{view.Noted{At: end.At - l.By, Epoch: end.Epoch}, l.Outside}
+}
+
+// EndedBy is the birth of a value whose wait a change has ended. Unless a stall has held the value up, it counts from that change.
+func (l Lateness) EndedBy(change Birth, end view.Noted) Birth {
+	if l.Before.Epoch != 0 || l.By >= noticeable {
+		return l.Birth(end)
+	}
+	change.At, change.Outside = change.At-l.By, change.Outside+l.By
+	return change
 }
 
 // End gives the end of a wait that counts from its value's own time before an outage. That time does not move

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/expiry-up-to-a-second-late.md.
 func TestAValueThatComesUnderASecondLateLeavesAWaitAsOld(t *testing.T) {
-	if known.Bug(t, "leaves 0s old") {
-		return
-	}
 	const late, wait = 900 * time.Millisecond, time.Minute
 	end := view.Noted{At: int64(late + wait), Epoch: 1}
 	born := Birth{Noted: view.Noted{Epoch: 1}}.Held(&view.Clock{}, wait, end.At).Birth(end)

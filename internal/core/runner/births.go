@@ -66,12 +66,13 @@ func (t *timer) lateness() record.Lateness {
 	return t.unit.spanning(t.late, end)
 }
 
-// released is the birth of a value whose wait is over. If a variable has ended that, a value that was on time is as old as the change.
+// released is the birth of a value whose wait is over, by its timer or by a variable.
 func (s *scope) released(late record.Lateness, end int64) record.Birth {
-	if late == (record.Lateness{}) && !s.ringing {
-		return s.origin.Birth
+	at := view.Noted{At: end, Epoch: s.unit.runner.Plan.Epoch}
+	if s.ringing {
+		return late.Birth(at)
 	}
-	return late.Birth(view.Noted{At: end, Epoch: s.unit.runner.Plan.Epoch})
+	return late.EndedBy(s.origin.Birth, at)
 }
 
 // answering is the birth of an answer that has entered with this call.

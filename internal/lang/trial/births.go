@@ -40,8 +40,8 @@ func (c *call) Lateness(wait time.Duration, end time.Time) record.Lateness {
 func (c *call) Spanning(late record.Lateness, _ component.Stamp) record.Lateness { return late }
 
 func (c *call) Release(late record.Lateness, end time.Time) {
-	c.birth = c.origin.Birth
-	if late != (record.Lateness{}) || c.ringing {
+	c.birth = late.EndedBy(c.origin.Birth, view.Noted{At: nanos(end)})
+	if c.ringing {
 		c.birth = late.Birth(view.Noted{At: nanos(end)})
 	}
 }

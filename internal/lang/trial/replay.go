@@ -279,8 +279,8 @@ func (c *replayed) lateOf(name string) record.Lateness {
 }
 
 func (c *replayed) Release(late record.Lateness, end time.Time) {
-	c.birth = c.origin.Birth
-	if late != (record.Lateness{}) || c.ringing {
+	c.birth = late.EndedBy(c.origin.Birth, c.note(end))
+	if c.ringing {
 		c.birth = late.Birth(c.note(end))
 	}
 }
