@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/commands"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -36,6 +37,7 @@ type outcome struct {
 	history.Summary
 	Episodes []struct{}
 	MQTT     int `json:"mqtt_acknowledged"`
+	Commands commands.Tally
 	Losses   []struct {
 		Recovery struct {
 			Worst float64 `json:"worst_ms"`

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/commands"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -19,6 +20,18 @@ func TestChaosJudgesMQTTTraffic(t *testing.T) {
 	t.Parallel()
 	if result := bodylab(t, mqttChaos, "--episodes", "4", "--binary", binary); result.MQTT == 0 {
 		t.Errorf("no MQTT traffic was checked: %+v", result)
+	}
+}
+
+func TestChaosJudgesTheExpiryOfCommands(t *testing.T) {
+	testkit.Long(t)
+	if err := commands.CheckSystem(); err != nil || testkit.Short() {
+		t.Skip("it runs only in full: ", err)
+	}
+	t.Parallel()
+	result := bodylab(t, "chaos --commands --seed 3 --hosts 3 --shape merges --size 5 --rate 50 --brief --duration 15s --faults kill,pause,kill-all", "--binary", binary)
+	if result.Commands.Acted == 0 || result.Commands.Quoted == 0 {
+		t.Errorf("too few commands were checked: %+v", result.Commands)
 	}
 }
 

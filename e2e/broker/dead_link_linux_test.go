@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 )
@@ -161,10 +160,6 @@ func TestAMessageThatComesWithACommandOutlastsADeadLink(t *testing.T) {
 }
 
 func TestALockThatMissedAResetLearnsOfItWhenItsLinkReturns(t *testing.T) {
-	const deaf = "the lock still waits on a connection that its host has reset"
-	if known.Bug(t, deaf) {
-		return
-	}
 	d := newLinkedDoor(t, 1, false, "")
 	time.Sleep(time.Second) // The lock's kernel acknowledges its SUBACK.
 	setLink(t, d.lock, false)
@@ -174,6 +169,6 @@ func TestALockThatMissedAResetLearnsOfItWhenItsLinkReturns(t *testing.T) {
 	setLink(t, d.lock, true)
 	Must(t, d.lock.Conn.SetReadDeadline(time.Now().Add(3*time.Second)))
 	if _, err := packets.ReadPacket(d.lock.Conn); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Error(deaf)
+		t.Error("the lock still waits on a connection that its host has reset")
 	}
 }

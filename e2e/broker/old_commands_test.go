@@ -85,6 +85,28 @@ func TestALaterPacketDoesNotMakeAnUnreadCommandNew(t *testing.T) {
 	unlockAtAPausedHost(t, &packets.Publish{Topic: "battery"})
 }
 
+// See journal/bugs/expiry-up-to-a-second-late.md.
+func TestALaterPacketDoesNotHideAPauseOfUnderASecond(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	h.Deploy(strings.Replace(expiringLock, "5s", "200ms", 1))
+	lock, phone := ConnectWire(t, h.Addr, Lasting("lock")), ConnectWire(t, h.Addr, &packets.Connect{})
+	lock.Subscribe("lock/#", 0)
+	for range 3 { // The host's pulse alone shows some such pauses.
+		h.Signal(syscall.SIGSTOP)
+		time.Sleep(200 * time.Millisecond) // Its threads stop one by one.
+		phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1})
+		time.Sleep(400 * time.Millisecond)
+		phone.Send(&packets.Publish{Topic: "battery"})
+		h.Signal(syscall.SIGCONT)
+		NextPacket[*packets.Puback](phone)
+		time.Sleep(time.Second)
+		phone.Publish("lock/bell", "ring", false)
+		lock.Expect("lock/bell", "ring")
+	}
+}
+
 // The first message fills the connection's credit, so the host stops reading before the command comes.
 func TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread(t *testing.T) {
 	testkit.Long(t)

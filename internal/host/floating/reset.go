@@ -59,21 +59,43 @@ func (r *resetter) serve(ctx context.Context, b *host.Body) {
 
 // tickleAll goes through the connections that devices may think they have to the address. One that this host does have is unharmed.
 func tickleAll(ip netip.Addr, clients []broker.Client) error {
-	socket, err := net.ListenIP("ip4:tcp", &net.IPAddr{IP: ip.AsSlice()})
+	socket, err := rawSocket(ip)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	_ = socket.SetWriteDeadline(time.Now().Add(resetPatience))
 	for _, c := range clients {
 		from, _ := netip.ParseAddrPort(c.Dialled)
 		if to, _ := netip.ParseAddrPort(c.Address); from.Addr() == ip && to.Addr().Is4() && (c.Connected || c.Stranded) {
-			for _, sequence := range tickleNumbers {
-				for _, acknowledged := range tickleNumbers {
-					_, _ = socket.WriteToIP(tickle(from, to, sequence, acknowledged), &net.IPAddr{IP: to.Addr().AsSlice()}) // The others may be in reach.
-				}
-			}
+			tickleOn(socket, from, to)
 		}
 	}
 	return nil
+}
+
+// Tickle has a device find out whether its connection still stands. It does nothing without the privileges that the Body's address needs.
+func Tickle(from, to netip.AddrPort) {
+	if !from.Addr().Is4() || !to.Addr().Is4() {
+		return
+	}
+	if socket, err := rawSocket(from.Addr()); err == nil {
+		defer socket.Close()
+		tickleOn(socket, from, to)
+	}
+}
+
+func rawSocket(ip netip.Addr) (*net.IPConn, error) {
+	socket, err := net.ListenIP("ip4:tcp", &net.IPAddr{IP: ip.AsSlice()})
+	if err == nil {
+		_ = socket.SetWriteDeadline(time.Now().Add(resetPatience))
+	}
+	return socket, err
+}
+
+func tickleOn(socket *net.IPConn, from, to netip.AddrPort) {
+	for _, sequence := range tickleNumbers {
+		for _, acknowledged := range tickleNumbers {
+			_, _ = socket.WriteToIP(tickle(from, to, sequence, acknowledged), &net.IPAddr{IP: to.Addr().AsSlice()}) // Other devices may be in reach.
+		}
+	}
 }

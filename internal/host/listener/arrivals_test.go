@@ -60,7 +60,7 @@ func TestAMessageAgesInItsSocketBehindShortRests(t *testing.T) {
 		}
 		next()
 		c.watching(func() { time.Sleep(rest) }, c.lookAtSocket)
-		c.lapse.afterWaiting(nonblock.Uptime())
+		c.arrivals.afterWaiting(nonblock.Uptime())
 	}
 	send(1)
 	if came, _ := next(); came > had+2*time.Millisecond {

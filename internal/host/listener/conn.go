@@ -52,7 +52,6 @@ type conn struct {
 	remains  *remains
 	shelved  int64
 	hush     hush
-	lapse    lapse
 	arrivals arrivals
 	recall   recall
 	// room is for the packet in hand.
@@ -95,7 +94,7 @@ type conn struct {
 // newConn takes the host's Unwatched.
 func newConn(socket net.Conn, unwatched func(time.Duration) time.Duration) *conn {
 	c := &conn{socket: socket, out: socket, log: slog.Error, unanswered: make(chan struct{}, maxUnanswered)}
-	c.beginLapse(unwatched)
+	c.beginArrivals(unwatched)
 	c.hush.over, c.hush.end = context.WithCancel(context.Background())
 	return c
 }

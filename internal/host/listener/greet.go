@@ -42,7 +42,7 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 		return nil, err
 	}
 	_ = c.socket.SetDeadline(time.Time{})
-	c.lapse.between = false
+	c.arrivals.between = false
 	c.came, c.lasting = c.arrival(), !hello.Clean || !c.transient
 	c.place.name(caller{string(pk.Connect.Username), string(pk.Connect.Password), hello.Client})
 	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
@@ -71,7 +71,7 @@ func (c *conn) arrival() time.Duration {
 	if gone || c.in.Buffered() > 0 {
 		age = max(age, nonblock.Unanswered(c.socket, 0))
 	}
-	return nonblock.Uptime() - max(age, c.lapse.span)
+	return nonblock.Uptime() - max(age, c.arrivals.stalled())
 }
 
 // layer puts what a door speaks between the socket and MQTT.

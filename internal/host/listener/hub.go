@@ -175,7 +175,7 @@ func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []b
 }
 
 // senderFor returns a send that waits apart from the loop, when it must. A rest ages what has reached this machine,
-// but is no lapse, or a long flood would grow stale.
+// but is no stall, or a long flood would grow stale.
 func (ch *channel) senderFor(task *loop.Task, c *conn) sender {
 	return func(kind brokerlink.EventKind, packet uint16, content []byte) error {
 		if ch.trySend(kind, packet, content) {
@@ -186,10 +186,10 @@ func (ch *channel) senderFor(task *loop.Task, c *conn) sender {
 			e := brokerlink.Event{Kind: kind, Body: content}
 			if began := nonblock.Uptime(); e.IsMessage() && ch.rest.Load() != nil {
 				c.watching(ch.awaitResume, c.lookAtSocket)
-				c.lapse.afterWaiting(nonblock.Uptime())
-				e = e.Older(c.lapse.countedAt-began, stillThere)
+				c.arrivals.afterWaiting(nonblock.Uptime())
+				e = e.Older(c.arrivals.countedAt-began, stillThere)
 			}
-			c.watching(func() { err = ch.send(e.Kind, packet, e.Body) }, c.markStop)
+			c.watching(func() { err = ch.send(e.Kind, packet, e.Body) }, c.lookInStall)
 		})
 		return err
 	}

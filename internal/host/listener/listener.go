@@ -20,6 +20,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/descriptors"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/knock"
 	"github.com/hearthnet/bodyline/internal/host/lobby"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/host/password"
@@ -43,6 +44,7 @@ type Listener struct {
 	census                   census
 	line                     line
 	shelf                    shelf
+	vigil                    *vigil
 	intake                   *semaphore.Weighted
 
 	ctx     context.Context
@@ -55,13 +57,13 @@ type Listener struct {
 }
 
 func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
-	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.NewKey(), intake: newIntake()}
+	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.NewKey(), intake: newIntake(), vigil: newVigil(b.Loop())}
 	l.line.last = map[caller]*place{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l
 }
 
-func (l *Listener) accept(socket net.Listener, door hostdir.Door) {
+func (l *Listener) accept(socket net.Listener, door hostdir.Door, knocker *knock.Door) {
 	context.AfterFunc(l.ctx, func() { socket.Close() })
 	go descriptors.Expect(expectedDescriptors)
 	l.running.Go(func() {
@@ -76,13 +78,13 @@ func (l *Listener) accept(socket net.Listener, door hostdir.Door) {
 				answered := crowd.enter()
 				l.strangers.Enter(conn)
 				place := l.line.join()
-				l.running.Go(func() { l.serve(conn, door, place, answered) })
+				l.running.Go(func() { l.serve(conn, door, knocker, place, answered) })
 			}
 		}
 	})
 }
 
-func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answered func()) {
+func (l *Listener) serve(socket net.Conn, door hostdir.Door, knocker *knock.Door, place *place, answered func()) {
 	defer place.leave()
 	defer answered()
 	defer l.guests.Leave(socket)
@@ -93,6 +95,10 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 		return
 	}
 	c := newConn(socket, l.body.Host().Unwatched)
+	c.arrivals.ranAt = l.vigil.ranAt
+	l.vigil.enter()
+	defer l.vigil.leave()
+	defer c.repeatReset(knocker)
 	c.place, c.log, c.room = place, l.body.Logger().Error, &claim{intake: l.intake}
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()

@@ -31,7 +31,7 @@ func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerli
 			err = readPacket(c.in, c.version, maxPacketBytes, &pk, c.room)
 		}
 		if err == nil && len(c.unanswered) == 0 {
-			c.answeredAt = min(c.lapse.countedAt-c.lapse.span, c.arrivals.from)
+			c.answeredAt = c.arrivals.from()
 		}
 		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
 			return c.farewell(&pk)

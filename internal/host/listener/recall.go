@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/host/knock"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
@@ -20,6 +22,8 @@ const (
 	soonestAsk, latestAsk = 100 * time.Microsecond, 100 * time.Millisecond
 	// returnedBytes bounds the messages at QoS 0 that go back to the broker.
 	returnedBytes = 1 << 20
+	// longestKnocking is for a client without a keep-alive.
+	longestKnocking = time.Hour
 	// unfinished is the end of a write until the kernel has all of it.
 	unfinished = math.MaxInt64
 )
@@ -237,6 +241,13 @@ func (c *conn) endWatch() (discarded []brokerlink.Order, overdue, stalled bool) 
 		discarded = append(discarded, w.orders...)
 	}
 	return discarded, r.overdue, r.overdue && r.fleetingEnd > r.acknowledged
+}
+
+// repeatReset follows the end of a connection. If that was reset for a recall, its link was down, and will have lost the reset too.
+func (c *conn) repeatReset(knocker *knock.Door) {
+	if c.isOverdue() { // After its keep-alive, a client has found out by itself.
+		knocker.Knock(endOf(c.socket.LocalAddr()), endOf(c.socket.RemoteAddr()), cmp.Or(c.silence, longestKnocking))
+	}
 }
 
 func (c *conn) setOnAddress(on bool) {

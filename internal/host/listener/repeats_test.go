@@ -13,7 +13,7 @@ import (
 
 // See journal/bugs/broker-outage-keeps-old-command.md.
 func TestARepeatAtQoS1IsMarked(t *testing.T) {
-	c := &conn{lapse: lapse{countedAt: nonblock.Uptime()}, arrivals: arrivals{from: nonblock.Uptime() + time.Hour}}
+	c := &conn{arrivals: arrivals{countedAt: nonblock.Uptime(), passed: look{at: nonblock.Uptime() + time.Hour}}}
 	var got []any
 	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish, Qos: 1, Dup: true}, PacketID: 7, TopicName: "door"}
 	err := c.takePublish(&pk, func(kind brokerlink.EventKind, packet uint16, _ []byte) error {

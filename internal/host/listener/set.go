@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/knock"
 	"github.com/hearthnet/bodyline/internal/host/lobby"
 )
 
@@ -38,11 +39,11 @@ func (s *Set) Of(b *host.Body) *Listener {
 }
 
 // Serve starts to accept a Body's clients from a socket, and closes that at Close.
-func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door) {
+func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door, knocker *knock.Door) {
 	l := s.Of(b)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l.accept(socket, door); !slices.Contains(s.served, b) {
+	if l.accept(socket, door, knocker); !slices.Contains(s.served, b) {
 		s.served = append(s.served, b)
 		b.ServesMQTT()
 		l.running.Go(l.tendSeals)

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/floating"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/knock"
 )
 
 // doorRetry spaces the attempts at a door whose port is taken, or whose Body the host has yet to join.
@@ -58,7 +59,7 @@ func (n *Node) open(door hostdir.Door) (string, error) {
 	if _, err := n.bodyAt(door); err != nil && (door.Body != "" || len(n.Bodies()) > 0) {
 		return "", err
 	}
-	socket, err := net.Listen("tcp", door.Addr)
+	socket, err := knock.Listen(door.Addr, floating.Tickle)
 	if err != nil {
 		return "", err
 	}
@@ -68,13 +69,13 @@ func (n *Node) open(door hostdir.Door) (string, error) {
 }
 
 // serve gives a socket to the door's Body, and opens the door anew if the host joins that Body afresh.
-func (n *Node) serve(door hostdir.Door, socket net.Listener) {
+func (n *Node) serve(door hostdir.Door, socket *knock.Door) {
 	var b *host.Body
 	if !n.retry(func() (err error) { b, err = n.bodyAt(door); return err }) {
 		socket.Close()
 		return
 	}
-	n.listeners.Serve(b, n.addresses.MQTT(b, socket), door)
+	n.listeners.Serve(b, n.addresses.MQTT(b, socket), door, socket)
 	if <-b.Ended(); n.listeners.Closed() {
 		return
 	}

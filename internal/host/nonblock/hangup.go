@@ -47,6 +47,12 @@ func HungUp(conn net.Conn) (closed bool, silence time.Duration) {
 	return closed && isTCP, silence
 }
 
+// Received counts the segments with data that have come on a TCP connection, and says how long ago the last did. Both are 0 if they are not known.
+func Received(conn net.Conn) (segments uint32, silence time.Duration) {
+	inspect(conn, func(fd uintptr) { segments, silence = received(int(fd)) })
+	return segments, silence
+}
+
 // Unanswered says for how long this end of a TCP connection has sent no data, or gives unknown if the kernel does not say.
 // If it has never sent any, that is the connection's age.
 func Unanswered(conn net.Conn, unknown time.Duration) time.Duration {

@@ -13,6 +13,8 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 	return err == nil && info.State != established, 0
 }
 
+func received(int) (segments uint32, silence time.Duration) { return 0, 0 }
+
 func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) }
 
 func hasSentAll(fd int) bool {

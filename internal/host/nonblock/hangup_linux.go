@@ -14,6 +14,14 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 	return info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
+func received(fd int) (segments uint32, silence time.Duration) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	return info.Data_segs_in, time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 func sendQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ) }
 
 func hasSentAll(fd int) bool {

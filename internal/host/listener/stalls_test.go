@@ -13,11 +13,11 @@ func alwaysAwake(time.Duration) time.Duration { return 0 }
 
 func TestALapseCountsStopsButNotWaitsForTheClient(t *testing.T) {
 	var away time.Duration
-	l := lapse{unwatched: func(time.Duration) time.Duration { return away }}
+	l := arrivals{unwatched: func(time.Duration) time.Duration { return away }}
 	expect := func(when string, want time.Duration) {
 		t.Helper()
-		if l.span != want {
-			t.Fatalf("%s the lapse is %v, want %v", when, l.span, want)
+		if l.stalled() != want {
+			t.Fatalf("%s the lapse is %v, want %v", when, l.stalled(), want)
 		}
 	}
 	l.afterWaiting(time.Hour)
@@ -37,7 +37,7 @@ func TestALapseCountsStopsButNotWaitsForTheClient(t *testing.T) {
 func TestAnUndatedConnectionCountsFromTheStartOfItsHostsPause(t *testing.T) {
 	c := newConn(&recorder{}, func(time.Duration) time.Duration { return time.Minute })
 	c.in = bufio.NewReader(c.socket)
-	c.lapse.afterWork(nonblock.Uptime())
+	c.arrivals.afterWork(nonblock.Uptime())
 	if c.came = c.arrival(); c.age() < time.Minute {
 		t.Fatalf("it is %v old", c.age())
 	}
@@ -61,10 +61,10 @@ func TestNothingBehindAFullWindowIsTakenForNew(t *testing.T) {
 	}
 	defer socket.Close()
 	c := newConn(socket, alwaysAwake)
-	c.lapse.between = false
+	c.arrivals.between = false
 	stall := func(stop time.Duration, bytes int) {
-		c.lapse.countedAt -= stop
-		c.markArrived()
+		c.arrivals.countedAt -= stop
+		c.lookInStall()
 		if _, err := client.Write(make([]byte, bytes)); err != nil {
 			t.Fatal(err)
 		}
@@ -76,10 +76,10 @@ func TestNothingBehindAFullWindowIsTakenForNew(t *testing.T) {
 	for _, want := range []struct {
 		bytes int
 		age   time.Duration
-	}{{10, 2 * time.Minute}, {2*openBytes + 10, time.Minute}} {
+	}{{10, 2 * time.Minute}, {2 * openBytes, time.Minute}, {10, time.Minute}} {
 		n, err := timely{socket, c}.Read(make([]byte, 4*openBytes))
-		if err != nil || n != want.bytes || c.lapse.span.Truncate(time.Minute) != want.age {
-			t.Fatalf("read %d bytes that are %v old (%v), want %+v", n, c.lapse.span, err, want)
+		if err != nil || n != want.bytes || c.arrivals.stalled().Truncate(time.Minute) != want.age {
+			t.Fatalf("read %d bytes that are %v old (%v), want %+v", n, c.arrivals.stalled(), err, want)
 		}
 	}
 }

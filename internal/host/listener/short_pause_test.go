@@ -8,7 +8,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // expectAgedThroughAPause has packets come while the reader is stopped in its read: one as the pause begins, and the rest as it ends.
@@ -44,9 +43,27 @@ func TestAMessageAgesThroughAShortPauseOfItsHost(t *testing.T) {
 		t.Skip("only Linux dates a socket's bytes")
 	}
 	t.Run("alone", func(t *testing.T) { expectAgedThroughAPause(t, 0) })
-	t.Run("before another", func(t *testing.T) {
-		if !known.Bug(t, "counts as only") {
-			expectAgedThroughAPause(t, 1)
+	t.Run("before another", func(t *testing.T) { expectAgedThroughAPause(t, 1) })
+}
+
+func TestAMessageAfterASilenceIsNoOlderThanItsHostsLastTurn(t *testing.T) {
+	const silence, size = 300 * time.Millisecond, 64
+	for _, messages := range []int{1, 2} {
+		c, client := connect(t)
+		buffer := c.beforeRead(make([]byte, 4096))
+		time.Sleep(silence)
+		began := nonblock.Uptime()
+		if messages > 1 || runtime.GOOS != "linux" { // The kernel dates a lone one.
+			c.arrivals.ranAt = func() time.Duration { return began }
 		}
-	})
+		for range messages {
+			_, err := client.Write(make([]byte, size))
+			must(t, err)
+		}
+		n, err := io.ReadAtLeast(c.socket, buffer, messages*size)
+		must(t, err)
+		if c.afterRead(n, len(buffer)); c.arrivals.from() < began-lookGap {
+			t.Errorf("%d messages count from %v before they were sent", messages, began-c.arrivals.from())
+		}
+	}
 }
