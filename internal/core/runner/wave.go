@@ -97,11 +97,13 @@ type wave struct {
 	fetched int
 	// refused is set if the next value needs ordinary calls.
 	refused bool
+	// told has the count and the time of each run, if the Runner has a Witness.
+	told []Testimony
 }
 
 func (w *wave) begin(c *chain, from items, origins origins, steps, room int) {
 	w.chainCode, w.chain, w.from, w.origins, w.steps, w.room = c.code, c, from, origins, steps, room
-	w.done, w.bytes, w.work, w.produced, w.fetched, w.refused = 0, 0, 0, 0, 0, false
+	w.done, w.bytes, w.work, w.produced, w.fetched, w.refused, w.told = 0, 0, 0, 0, 0, false, w.told[:0]
 	for len(w.rows) < len(w.links) {
 		w.rows = append(w.rows, nil)
 	}
@@ -146,6 +148,9 @@ func (w *wave) take(m *vm.Machine, share int) {
 		w.relay(int(count), share)
 		if w.takeRun(w.began+int(count), share); w.done == w.began {
 			return
+		}
+		if w.chain.runner.Witness != nil {
+			w.told = append(w.told, Testimony{Count: w.done - w.began, Now: w.origin.Now})
 		}
 		if w.origins.skip(uint64(w.done-w.began), &w.origin); w.fine {
 			w.endRun()

@@ -48,7 +48,10 @@ func (c *call) testify(in *inlet) {
 
 // testifyToChain follows values that a chain has taken.
 func (in *inlet) testifyToChain(count int) {
-	if r := in.unit.runner; r.Witness != nil {
-		r.Witness.Called(Testimony{Component: in.unit.index, Input: in.position(), Count: count, Now: in.unit.clock, Present: r.now, Paused: r.paused})
+	r := in.unit.runner
+	for _, told := range r.wave.told {
+		told.Component, told.Input, told.Count, told.Present, told.Paused = in.unit.index, in.position(), min(told.Count, count), r.now, r.paused
+		r.Witness.Called(told)
+		count -= told.Count
 	}
 }

@@ -44,7 +44,7 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 func (j *Judge) noteReturn(made *call, at int64) {
 	switch {
 	case at <= made.due.At:
-	case j.returnedAt(made.component, at) || at <= made.present+leeway && j.wasPassed(made):
+	case j.returnedAt(made.component, at) || j.goesBefore(made, at) || at <= made.present+leeway && j.wasPassed(made):
 		made.ahead.follows = view.Noted{At: at, Epoch: j.runners}
 		j.Tally["timers that took the place of their return"]++
 	default:
@@ -59,6 +59,19 @@ func (j *Judge) returnedAt(c int, at int64) bool {
 	for paused, other := range j.parts {
 		if j.Returns[Return{Pause{j.runners, paused}, at}] && (paused == c || p.upstream[paused] || other.judged && hasRivals) {
 			return true
+		}
+	}
+	return false
+}
+
+// goesBefore reports whether a timer has returned, but must go before a waiting value that is ahead as if it were due at an earlier time.
+func (j *Judge) goesBefore(timer *call, at int64) bool {
+	isIt := func(in *inlet) bool {
+		return len(in.waiting) > 0 && in.waiting[0].from != nil && in.waiting[0].from.ahead != nil && in.waiting[0].at(j.clock).Time == at
+	}
+	for back := range j.Returns {
+		if back.At > at && back.At <= timer.present+leeway && j.returnedAt(timer.component, back.At) {
+			return slices.ContainsFunc(j.parts[timer.component].inlets, isIt)
 		}
 	}
 	return false
@@ -127,7 +140,9 @@ func (j *Judge) pushesPast(delay, stopped int) bool {
 func (j *Judge) checkSkip(timer, later *call) {
 	origin := timer.at(j.clock)
 	hasMoved := origin.Time != timer.Time && j.runnersOf[later.first.Epoch] > timer.epoch
-	if later.rings || hasMoved || j.replay.Instance(timer.component).Paced {
+	// A late value that sees a time at which the timer is due would have had it go first anyway.
+	isDue := j.wasDueBy(timer, j.clock.Corrected(later.brought.At, later.brought.Epoch)) && later.brought.At > later.Time
+	if later.rings || hasMoved || isDue || j.replay.Instance(timer.component).Paced {
 		return
 	}
 	belongsAfter := origin.Compare(&later.Origin) > 0 && j.belongedAfter(timer, later)

@@ -64,9 +64,13 @@ func (j *Judge) checkMeetingInBroker(published []*call, later *call) {
 }
 
 // wasPassedOnTheWay reports whether a join on the way to first's output was told to let others pass, and did so with the value of this ancestry.
+// The output may also have done so for that join's sake.
 func (j *Judge) wasPassedOnTheWay(first *call, ancestry []*call) bool {
+	isOfIt := func(made *call) bool { return made.passed && slices.Contains(ancestry, made.cause) }
+	if j.hasGivenUp(first.source(), first.component) && slices.ContainsFunc(j.parts[first.component].calls[first.number+1:], isOfIt) {
+		return true
+	}
 	for c := range j.parts[first.component].upstream {
-		isOfIt := func(made *call) bool { return made.passed && slices.Contains(ancestry, made.cause) }
 		if j.graph.Components[c].IfStuck == shape.Pass && slices.ContainsFunc(j.parts[c].calls, isOfIt) {
 			return true
 		}

@@ -99,6 +99,23 @@ func (j *Judge) wentOnForOthers(first, later *call) bool {
 		slices.ContainsFunc(slices.Collect(maps.Keys(p.upstream)), gaveUp)
 }
 
+// noteReentry follows a value that was stuck in its input, while a join which keeps its sources' paths in order let a later one pass.
+// It takes a later turn on all its paths.
+func (j *Judge) noteReentry(made *call) {
+	c := made.component
+	if described := &j.graph.Components[c]; described.Edge != shape.Input || len(described.From) > 0 || j.parts[c].judged || !slices.Contains(j.everAway, c) {
+		return
+	}
+	passed := func(other *call) bool { return slices.Contains(other.away, c) && new(other.at(j.clock)).Compare(&made.Origin) > 0 }
+	for join, p := range j.parts {
+		if p.upstream[c] && j.graph.Bypass(join).Strict && j.graph.Components[join].IfStuck == "" && slices.ContainsFunc(p.calls, passed) {
+			made.overtaken, j.parts[c].free = true, true
+			j.Tally["values that took a later turn in their input"]++
+			return
+		}
+	}
+}
+
 // carrier is the component at which a call's value began, or at which a setting led to it.
 func (j *Judge) carrier(c *call) int {
 	carriers := j.carriers(j.ancestry(c))

@@ -186,6 +186,7 @@ func (j *Judge) take(told runner.Testimony) {
 		made.Birth.Epoch = born.Epoch // Epochs that share their runners have the same time.
 	}
 	j.noteTurn(made)
+	j.noteReentry(made)
 	now := j.checkValueTime(made, told)
 	input := told.Input
 	if input == len(j.graph.Components[c].From) {

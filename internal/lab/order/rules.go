@@ -325,7 +325,7 @@ func rang(ancestry []*call, since *call) bool {
 // overtakenOnBoth reports whether a value was overtaken at a component that the other has passed too, which then chose their order.
 func overtakenOnBoth(firsts, laters []*call) bool {
 	return slices.ContainsFunc(laters, func(c *call) bool {
-		return c.overtaken && slices.ContainsFunc(firsts, func(other *call) bool { return other.component == c.component })
+		return c.overtaken && slices.ContainsFunc(firsts, func(other *call) bool { return other.component == c.component && other != c })
 	})
 }
 

@@ -29,9 +29,8 @@ type timeline struct {
 	last view.Noted
 	term uint64
 	down struct{ from, until view.Noted }
-	// The present runners were planned, and took their firstStep, at these times. paused is set once any has been held.
+	// The present runners were planned, and took their firstStep, at these times.
 	planned, firstStep int64
-	paused             bool
 	// These are the times of the latest values: that had entered, that had entered or were waiting, and that were made since.
 	enteredAtPlan, latestAtPlan, latestAtFirstStep, latestMade int64
 }
@@ -73,7 +72,7 @@ func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
 	if seen < made.Now && seen >= max(made.Time, j.clockOf(p)) && isLate {
 		made.Now = seen // A late value has met a backlog.
 	}
-	if told.Count == 1 && seen != made.Now && (!p.live || !p.timed) {
+	if told.Count > 0 && seen != made.Now && (!p.live || !p.timed) {
 		j.failf(c, "sees %v for %v, but a case sees %v", moment(seen), made, moment(made.Now))
 	}
 	if p.live {
@@ -109,14 +108,14 @@ func (j *Judge) checkTimerTime(made *call, t trial.Timer, told runner.Testimony)
 	case present < earliest+stale/10: // It is on time, or all rules agree.
 	case told.Now == earliest:
 		j.Tally["late timers that saw their own time"]++
-		if !p.unseen && t.Due > j.latestAtMost(t.Due) {
+		if !p.unseen && t.Due > j.latestAtMost(c, t.Due) {
 			j.failf(c, "sees %v at %v, though no value is later than its timer", moment(told.Now), moment(told.Present))
 		}
 	case t.Due > j.log.Corrected(j.down.from) && told.Now == j.log.Corrected(j.down.until):
 		j.Tally["late timers that saw the end of an outage"]++
 	case told.Now >= present:
 		j.Tally["late timers that saw the present"]++
-		if p.unseen || t.Due <= j.latestAtLeast(t.Due) {
+		if p.unseen || t.Due <= j.latestAtLeast(c, t.Due) {
 			j.failf(c, "sees the present, %v, for a timer of %v, though a value is later", moment(told.Now), moment(t.Due))
 		}
 	default:
@@ -126,26 +125,36 @@ func (j *Judge) checkTimerTime(made *call, t trial.Timer, told runner.Testimony)
 
 // latestAtLeast and latestAtMost bound the time of the latest value that counts for a timer: one that had entered,
 // or was waiting, when its block could run again. The log does not show just when that was.
-func (j *Judge) latestAtLeast(due int64) int64 {
+func (j *Judge) latestAtLeast(c int, due int64) int64 {
 	if due > j.planned {
 		return math.MinInt64
 	}
-	if j.paused {
+	if j.hasReturned(c) {
 		return j.enteredAtPlan
 	}
 	return j.latestAtPlan
 }
 
-func (j *Judge) latestAtMost(due int64) int64 {
-	if due > j.planned || j.paused {
+func (j *Judge) latestAtMost(c int, due int64) int64 {
+	if due > j.planned || j.hasReturned(c) {
 		return max(j.log.LastSent(), j.latestMade)
 	}
 	return j.latestAtFirstStep
 }
 
+// hasReturned reports whether a pause has ended since the plan, for which a component's timers may have waited.
+func (j *Judge) hasReturned(c int) bool {
+	for back := range j.Returns {
+		if back.At <= j.log.Time && j.returnedAt(c, back.At) {
+			return true
+		}
+	}
+	return false
+}
+
 // notePlan follows one that starts runners.
 func (j *Judge) notePlan() {
-	j.planned, j.firstStep, j.paused, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, false, j.log.LastSent(), j.log.LastSent()
+	j.planned, j.firstStep, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, j.log.LastSent(), j.log.LastSent()
 	for c, p := range j.parts {
 		if p.live || len(p.inlets) == 1 && !p.timed && j.plan.Retiming != nil && !j.readsALiveOne(c) { // One sees the present, and the other only its connection's times.
 			p.clock = view.Noted{}
@@ -171,10 +180,6 @@ func (j *Judge) readsALiveOne(c int) bool {
 func (j *Judge) noteStep(calls []runner.Testimony) {
 	if j.firstStep == 0 && len(calls) > 0 {
 		j.firstStep, j.latestAtFirstStep = j.log.Time, max(j.latestAtPlan, j.log.LastSent())
-	}
-	j.paused = j.paused || slices.ContainsFunc(calls, func(told runner.Testimony) bool { return told.Paused != nil })
-	for back := range j.Returns { // No call may have been made in the pause.
-		j.paused = j.paused || back.Epoch == j.runners && back.At <= j.log.Time
 	}
 }
 

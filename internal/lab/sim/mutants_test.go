@@ -124,6 +124,9 @@ var mutants = []struct {
 	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = late.Birth(ended)", "origin.Birth, _ = record.Birth{Noted: ended}, late"}}},
 	{"a step of the time leaves timers behind", OrderStory, []edit{{"runner/timers.go", "return clock.Corrected(saved, epoch)", "return saved"}}},
 	{"a timer pushes stuck values behind it", OrderStory, []edit{{"runner/ahead.go", "if u.fine && u.resume != nil && (", "if false && ("}}},
+	{"a timer with a second source passes a pause", PausedStory, []edit{{"graph/meetings.go", "guardsSince = 7", "guardsSince = 99"}}},
+	{"a stuck value keeps its turn in its input", OrderStory, []edit{{"runner/start.go", "u.last = reached //", "_ = reached //"}}},
+	{"a value is skimmed past a second reader", SharedStory, []edit{{"shape/bypass.go", " && readers[c] == 1", ""}}},
 	{"the broker waits for nothing", OrderStory, []edit{{"broker/meeting.go", "return u.at, true", "break"}}},
 }
 
@@ -203,7 +206,7 @@ func TestMutants(t *testing.T) {
 			cores.Lock()
 			defer cores.Unlock()
 			seeds, most := *mutantSeeds, "0"
-			if mutant.story == OrderStory { // Only one program in a hundred or so meets some of these, and the first failure is enough.
+			if slices.Contains([]string{OrderStory, SharedStory, PausedStory}, mutant.story) { // Only one program in a hundred or so meets some of these, and the first failure is enough.
 				seeds, most = 15*seeds, "1"
 			}
 			t.Log("caught by ", firstCatch(t, program, "sim", "--story", mutant.story, "--seeds", fmt.Sprint("1-", seeds), "--max-failures", most))

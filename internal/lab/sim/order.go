@@ -30,9 +30,11 @@ import (
 
 // OrderStory runs a random program under faults, and has package order judge the log. No seed chooses it.
 // SharedStory is the same, with programs in which other sources share a connection with one whose paths meet.
+// In those of PausedStory, a full Body pauses one of the sources of some timers.
 const (
 	OrderStory  = "order"
 	SharedStory = "shared-connection"
+	PausedStory = "paused-source"
 )
 
 func runOrder(config Config) Result {
@@ -42,6 +44,8 @@ func runOrder(config Config) Result {
 	switch config.Story {
 	case SharedStory:
 		o.tell = func() { o.tellOf(order.DrawShared) }
+	case PausedStory:
+		o.tell, o.fillsOften = func() { o.tellOf(order.DrawPaused) }, true
 	case EditStory:
 		o.tell = (&editing{ordering: o}).tell
 	default:
@@ -68,8 +72,9 @@ type ordering struct {
 	deploying bool
 	// resources is nil unless the program has devices to reach.
 	resources edge.Resources
-	// limit is the one that the Body is to have.
-	limit int64
+	// limit is the one that the Body is to have, and fillsOften is set if half of the faults are to lower that.
+	limit      int64
+	fillsOften bool
 	order.Run
 	// founded is the first state, and entries has all that any disk has had of the log.
 	founded table

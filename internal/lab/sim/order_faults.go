@@ -32,6 +32,9 @@ func (o *ordering) misbehave() {
 		func(*world, *machine) heal { return o.fill() },
 		func(*world, *machine) heal { return o.moveNeeds() },
 	})[:2+o.random.IntN(6)]
+	if o.fillsOften {
+		repertoire = append(repertoire, slices.Repeat([]maker{func(*world, *machine) heal { return o.fill() }}, len(repertoire))...)
+	}
 	o.every(200*ms, o.tendLimit)
 	o.wait(o.between(0, 2*time.Second))
 	for range 2 + o.random.IntN(3) {

@@ -25,6 +25,8 @@ func TestOrderOnSharedConnections(t *testing.T) {
 	}
 }
 
+func TestOrderWhileOneSourceIsPaused(t *testing.T) { playOrder(t, PausedStory) }
+
 func playOrder(t *testing.T, story string) order.Tally {
 	testkit.Long(t)
 	t.Parallel()

@@ -173,7 +173,7 @@ func newWorld(t timeline, config Config) *world {
 
 // Run plays one story.
 func Run(config Config) Result {
-	if config.Story == OrderStory || config.Story == SharedStory || config.Story == EditStory {
+	if config.Story == OrderStory || config.Story == SharedStory || config.Story == PausedStory || config.Story == EditStory {
 		return runOrder(config)
 	}
 	if config.Story == RestoreStory {
