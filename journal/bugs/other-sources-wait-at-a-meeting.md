@@ -50,6 +50,15 @@ A test of the lab's own `mixed` programs showed three causes. [The decision](../
 `TestEverySourceFlowsThatSharesNoStateWithAStuckOne` holds the lab's programs to all that the record check demands, and `TestSkimmingTakesEachValueOnceAndInOrderThroughAnyPlans` moves the components about meanwhile.
 `TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` expected the smoke last. It now expects it first, and the photo's two results in the same order as before.
 
+## A value in an input
+
+A join that one source reaches by all its inputs needs no choice, and kept its order by waiting, even for a value that was stuck in an `input`. The fleet reported that in about one of 1,000 losses of a capability. Merely letting the others pass swapped two paths, since only the join then moved the stuck value.
+
+Such a value has set out on no path, so the input can move it on all of them at once. From language 7 nothing waits for it, and on its return the input starts behind the last turn of any such join (`stall/reentry.go`). The leader already told each runner a turn of that sort, for its timers.
+That is not done if the input leads to a comparison, to a join that says `"wait"` or to timers, where a later turn would change the answer. A deploy that adds one of those while such a value has been passed leaves that one value's paths to swap.
+
+`TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice` was marked. Without the later turn, it and `TestAJoinThatOneSourceReachesByAllInputsWaitsForThatInput` fail.
+
 ## What is open
 
 Each has a marked test. Nothing is lost or reordered.
@@ -57,6 +66,5 @@ Each has a marked test. Nothing is lost or reordered.
 | The other source still waits | Why | Test |
 |---|---|---|
 | After a deploy during the outage, behind values from before it | Their marks are of the former program, so a value could pass an unmarked one of its own source. The log would have to say which deploys changed a mark. | `TestAnotherSourceStillPassesAfterADeploy` |
-| At a join that needs no choice, since one source reaches it by all its inputs, if the value is stuck in that source itself | Letting it pass swapped two paths that pass no `"pass"` join, which two older tests forbid. It needs the stuck value to take a new turn on every path. `if_stuck = "pass"` on that join avoids it. The fleet reports it as a violation, in about one of 1,000 losses of a capability. | `TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice` |
 | Where the meeting, or a block behind it, has timers | Passing there [gave a wrong answer](skimmed-value-is-cancelled.md). | `TestAnotherSourcePassesOnItsWayToTimers` |
 | Where the paths meet in the Body's broker, at two `mqtt_out`s of one topic | The broker takes an outbox in order, and has no second cursor. | `TestAnotherSourceDoesNotWaitBehindAMessageWhoseSiblingIsStuck` |

@@ -10,6 +10,8 @@
 After the pause, each such join takes the backlog in order before it lets a fresh value by, which would otherwise push the timer. A join that says `if_stuck = "pass"` is not guarded, nor is anything that leads to timers only through it.
 A program now notes which custom kinds and scripts have no timers, so that nothing waits for their sake.
 
+A `delay` whose timers would go ahead, since its paths meet, no longer does so toward a guarded join. Its value passed the waiting source there, and pushed the timer that this would have cancelled. We saw that by reading, and `TestADelayPushesNoTimerPastAnotherSourceThatWaitsForAPause` then failed.
+
 **Cost.** In a full Body, smoke waits behind paused photos if both lead to one `debounce`, `held`, `watchdog` or the like, and so does a siren that reads the same `merge`. `status` names the wait. A `merge` of its own or `"pass"` frees the siren.
 While the photos only lack a host, the smoke and the timers go on as before, since a laptop sleeps every night and the manual says so.
 
@@ -23,4 +25,4 @@ While the photos only lack a host, the smoke and the timers go on as before, sin
 **A wrong guess.** We thought that a full Body refuses the other sources too, so that the timers need only wait while it does. It refuses a branch that feeds no large backlog only from a quarter past its limit, and pauses begin at an eighth. In two of four loads the Body stopped between the two.
 
 **Tests.** `TestATimerWithASecondSourceWaitsInALastingPause`, `TestAFreshValuePushesNoTimerPastTheBacklogOfAPause` and `TestPausesChangeNothingThatADebounceOfManySourcesGives` failed before.
-The judge of order no longer lets such a timer pass a pause, nor a value pass one on its way to timers.
+The judge of order no longer lets such a timer pass a pause, nor a value pass one on its way to timers. The usual programs did not show the bug in 2,000 seeds, so the story `paused-source` draws its shape every time.

@@ -6,6 +6,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -13,6 +15,7 @@ import (
 // since each of them would otherwise move it by itself. See journal/bugs/rare-swaps-in-the-one-test.md.
 
 // Reached is the latest turn that any component behind another has taken. Corrections of the time have since Moved it by so much.
+// For an input that stall.Reenters, only the joins count that must keep the order.
 type Reached struct {
 	record.Turn
 	Moved int64
@@ -23,7 +26,7 @@ func reachedBehind(saved *ledger.Ledger) []Reached {
 	if saved.Graph.Language < graph.ChoicesSince {
 		return nil
 	}
-	reached := make([]Reached, len(saved.Graph.Nodes))
+	reached, ordered := make([]Reached, len(saved.Graph.Nodes)), make([]Reached, len(saved.Graph.Nodes))
 	later := func(a, b Reached) Reached {
 		if b.Seq != 0 && (a.Seq == 0 || new(b.Origin()).Compare(new(a.Origin())) > 0) {
 			return b
@@ -34,9 +37,17 @@ func reachedBehind(saved *ledger.Ledger) []Reached {
 		account := &saved.Accounts[c]
 		last := account.Last.Origin()
 		now := last.Corrected(&saved.View.Clock, account.ClockEpoch)
-		latest := later(reached[c], Reached{now.Turn(), now.Time - last.Noted(account.ClockEpoch).At})
+		own := Reached{now.Turn(), now.Time - last.Noted(account.ClockEpoch).At}
+		if stall.KeepsOrder(saved.Graph, c) {
+			ordered[c] = later(ordered[c], own)
+		}
 		for from := range saved.Graph.Before(c) {
-			reached[from] = later(reached[from], latest)
+			if reached[from] = later(reached[from], later(reached[c], own)); saved.Graph.Components[c].Edge != shape.Effect {
+				ordered[from] = later(ordered[from], ordered[c])
+			}
+		}
+		if stall.Reenters(saved.Graph, c) {
+			reached[c] = ordered[c]
 		}
 	}
 	return reached

@@ -41,20 +41,34 @@ func (g *Graph) Meetings() []bool {
 }
 
 // FreeDelays marks the delays whose timers may pass a stuck value. No value can cancel them, and theirs meet no other
-// path of their source at or before a block whose timers they could so fire early.
+// path of their source at or before a block whose timers they could so fire early. Nor do they go ahead of another source that waits there.
 func (g *Graph) FreeDelays() []bool {
-	free, meets := make([]bool, len(g.Nodes)), g.Meetings()
+	free, meets, guarded := make([]bool, len(g.Nodes)), g.Meetings(), g.Guarded()
+	// Only on the way to a meeting does a timer go ahead. joins marks the components that lead to a guarded join.
+	ahead, joins := g.Siblings(), make([]bool, len(g.Nodes))
 	// reaches marks the components that have such timers or lead to them, and races those that do so through a meeting.
 	reaches, races := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
 	for c := range slices.Backward(free) {
 		spec := &g.Components[c]
 		isDelay := spec.Delays && !spec.Steered
-		free[c], reaches[c] = isDelay && !races[c], reaches[c] || spec.Edge == shape.Inner && !spec.Plain && !isDelay
+		free[c], reaches[c] = isDelay && !races[c] && (!ahead[c] || !joins[c]), reaches[c] || spec.Edge == shape.Inner && !spec.Plain && !isDelay
 		for from := range g.Before(c) {
 			reaches[from], races[from] = reaches[from] || reaches[c], races[from] || races[c] || meets[c] && reaches[c]
+			ahead[from], joins[from] = ahead[from] || ahead[c] || meets[c], joins[from] || joins[c] || guarded != nil && guarded[c] && spec.Joins()
 		}
 	}
 	return free
+}
+
+// guardsSince is the first language whose hosts all know the waits of guarded components.
+const guardsSince = 7
+
+// Guarded is shape.Guarded, or nil if the program's language is too old for that.
+func (g *Graph) Guarded() []bool {
+	if g.Language < guardsSince {
+		return nil
+	}
+	return shape.Guarded(g.Components)
 }
 
 // Timed marks the components that values can reach which stem from another's timers.

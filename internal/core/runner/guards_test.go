@@ -68,6 +68,22 @@ func TestAFreshValuePushesNoTimerPastTheBacklogOfAPause(t *testing.T) {
 	}
 }
 
+func TestADelayPushesNoTimerPastAnotherSourceThatWaitsForAPause(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, strings.Replace(twoSources, "from = it", "from = [it, again]", 1)+`delay "later" {; from = far; for = "5s";};
+		debounce "it" {; from = [later, smoke]; for = "2s"; key = value / 10 >= 1;}; filter "again" {; from = it; when = false;}`)
+	o.lasting = true
+	o.tellLater("photos", "1")
+	o.sleep("far")
+	o.tellLater("smoke", "98")
+	o.tellLater("photos", "2")
+	o.tellLater("smoke", "99")
+	o.live(o.now + int64(time.Minute))
+	o.pause()
+	o.live(o.now + int64(time.Minute))
+	o.shows("out", "99 2")
+}
+
 func TestAJoinThatSaysPassGoesOnInAPause(t *testing.T) {
 	t.Parallel()
 	for _, source := range []string{keyedWait, mergedFirst} {

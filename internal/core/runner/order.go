@@ -91,7 +91,7 @@ type ordering struct {
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
 	meets, fine, judged := r.graph.Meetings(), r.graph.Siblings(), shape.Judged(r.graph.Components)
-	timed, starts, guarded := r.graph.Timed(), r.graph.StartsMeet(), stall.Stops{Graph: r.graph}.Guarded()
+	timed, starts, guarded := r.graph.Timed(), r.graph.StartsMeet(), r.graph.Guarded()
 	for c := len(fine) - 1; c >= 0; c-- {
 		// A timer can be due at the very time of another source's value. Times alone would leave each gate to break that tie in its own way.
 		// Start values have one time too.

@@ -218,16 +218,42 @@ func TestAnotherSourceStillPassesAfterADeploy(t *testing.T) {
 }
 
 // The join needs no choice, since the door reaches it by both its inputs.
-func TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "panel has 2, not 2 -2") {
-		return
-	}
-	o := newOwner(t, `input "door" { type = int }; input "bell" { type = int }; merge "both" {; from = [bell, door]; if_stuck = "pass";};
-		map "join" {; from = [door, both]; to = -value;}; map "round" {; from = door; to = value;}; output "panel" { from = [join, round, bell] }`)
+const roundAJoin = `input "door" { type = int }; input "bell" { type = int }; merge "both" {; from = [bell, door]; if_stuck = "pass";};
+	map "join" {; from = [door, both]; to = -value;}; map "a" {; from = door; to = value;}; map "b" {; from = a; to = value;};
+	map "round" {; from = b; to = value * 10;}; output "panel" { from = [join, round, bell] }`
+
+func ringPastAStuckDoor(t *testing.T, source string) *owner {
+	o := newOwner(t, source)
 	o.without("door")
-	o.tellLater("door", "1")
+	o.tellLater("door", "1", "3")
+	o.tellLater("door", "4")
 	o.tellLater("bell", "2")
-	o.shows("panel", "2 -2")
+	return o
+}
+
+func TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice(t *testing.T) {
+	t.Parallel()
+	for _, late := range []string{"", "panel"} {
+		o := ringPastAStuckDoor(t, roundAJoin)
+		o.shows("panel", "2 -2")
+		if late != "" {
+			o.without(late)
+		}
+		o.without()
+		o.tellLater("door", "5")
+		o.shows("panel", "2 -2 -1 -1 10 -3 -3 30 -4 -4 40 -5 -5 50")
+	}
+}
+
+// A later turn would change what the gate passes, or when the timer fires.
+func TestAValueInAnInputKeepsItsTurnOnTheWayToAGateOrTimers(t *testing.T) {
+	t.Parallel()
+	for _, further := range []string{`gate "it" {; from = bell; by = door; when = true;}`, `debounce "it" {; from = door; for = "1s";}`} {
+		o := ringPastAStuckDoor(t, roundAJoin+";"+further+`; output "out" { from = it }`)
+		o.shows("panel", "2")
+		o.without()
+		o.shows("panel", "2 -1 10 -3 30 -4 40 -2 -1 -3 -4")
+	}
 }
 
 // Small windows part the inlets from each other, and a custom kind takes its values apart from the loop.

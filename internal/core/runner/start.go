@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -64,6 +65,9 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	}
 	if r.graph.Language >= graph.ChoicesSince {
 		u.reached = briefing.ReadReached(in)
+	}
+	if reached := u.reached.Origin(); stall.Reenters(r.graph, c) && u.reached.Seq != 0 && reached.Compare(&u.last) > 0 {
+		u.last = reached // Its stuck values go behind that.
 	}
 	u.deployed = min(cmp.Or(in.Int(), r.planned), r.planned)
 	u.inlets = make([]inlet, node.Ins)

@@ -29,6 +29,9 @@ type Bypass struct {
 	Exposed bool
 	// Timed is set for a component that may have timers, and for all in front of one.
 	Timed bool
+	// Reenters is set for an input that leads to no timers, and to nothing at which all sources wait. No join need wait while that
+	// has no host, since its values can take a later turn on all their paths at once.
+	Reenters bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
 	// Carries is set if nothing depends on the order in which it emits but its one reader: it has no state, and no other.
@@ -55,7 +58,7 @@ func Bypasses(components []Component) []Bypass {
 func bypassesOf(components []Component) []Bypass {
 	found, ways := make([]Bypass, len(components)), traceWays(components)
 	bypassed, judged := ways.bypassed(), Judged(components)
-	beforeStrict, funnels := make([]bool, len(components)), Funnels(components)
+	beforeStrict, beforeWait, funnels := make([]bool, len(components)), make([]bool, len(components)), Funnels(components)
 	for c := range slices.Backward(found) {
 		b := &found[c]
 		if b.Tied, b.Bypassed = overlap(&ways.sources[c], &ways.tied[c]), bypassed[c]; b.Bypassed {
@@ -64,13 +67,15 @@ func bypassesOf(components []Component) []Bypass {
 			b.Open = loose && !b.Strict
 		}
 		b.Timed = b.Timed || mayHaveTimers(&components[c]) && !components[c].Untimed
+		beforeWait[c] = beforeWait[c] || judged[c] || funnels[c] != NoFunnel
+		b.Reenters = components[c].Edge == Input && len(components[c].From) == 0 && !b.Timed && !beforeWait[c]
 		b.Awaited = b.Awaited || b.Strict && funnels[c] == PlainFunnel
 		orders := b.Bypassed && (b.Strict || funnels[c] != NoFunnel) && components[c].IfStuck != Pass
 		for from := range ways.into(c) {
 			found[from].Exposed = found[from].Exposed || (orders || b.Exposed && components[c].Edge != Effect) && overlap(&ways.sources[from], &ways.tied[c])
 		}
 		for from := range ways.into(c) { // Nothing may be marked as passing at a join that was told to wait.
-			beforeStrict[from] = beforeStrict[from] || components[c].IfStuck == Wait
+			beforeStrict[from], beforeWait[from] = beforeStrict[from] || components[c].IfStuck == Wait, beforeWait[from] || beforeWait[c]
 		}
 		for from := range ways.through(c) {
 			beforeStrict[from] = beforeStrict[from] || beforeStrict[c] || b.Strict

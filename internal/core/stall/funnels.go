@@ -44,9 +44,7 @@ func (f *search) asSeenBy(edge int, s stuck) stuck {
 	return s
 }
 
-func (f *search) keepsOrder(c int) bool {
-	return f.Graph.Language >= graph.ChoicesSince && f.Graph.Bypass(c).Strict && f.Graph.Components[c].IfStuck != shape.Pass
-}
+func (f *search) keepsOrder(c int) bool { return KeepsOrder(f.Graph, c) }
 
 func (f *search) hasCommonSource(c int) bool {
 	common := big.NewInt(-1)

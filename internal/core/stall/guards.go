@@ -7,23 +7,12 @@ import (
 // A timer must not pass a paused value that would cancel it. A later value of another source would push it past,
 // so those wait too, there and at each join in front. See journal/bugs/timer-with-a-second-source-passes.md.
 
-// guardsSince is the first language whose hosts all know those waits.
-const guardsSince = 7
-
-// Guarded is shape.Guarded, or nil if the program's language is too old for that.
-func (s Stops) Guarded() []bool {
-	if s.Graph.Language < guardsSince {
-		return nil
-	}
-	return shape.Guarded(s.Graph.Components)
-}
-
 // isPaused reports whether a component has a host, and stands still all the same with values that others wait for.
 func (s Stops) isPaused(c int) bool { return s.IsPlaced(c) && s.holdsUp(c) }
 
 // guardedJoins marks those at which all sources may have to wait for a pause. It returns nil if there are none.
 func (s Stops) guardedJoins() []bool {
-	marked, guarded := s.after(s.isPaused), s.Guarded()
+	marked, guarded := s.after(s.isPaused), s.Graph.Guarded()
 	if guarded == nil {
 		return nil
 	}

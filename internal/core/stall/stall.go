@@ -147,7 +147,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		joinsLater: beforeJoins(g), funnels: shape.Funnels(g.Components), ways: shape.Ways(g.Components),
 	}
 	if len(s.Paused) > 0 {
-		f.guarded = s.Guarded()
+		f.guarded = g.Guarded()
 	}
 	if len(s.Lasting) > 0 {
 		f.freeDelays = g.FreeDelays()
@@ -234,7 +234,7 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 			found = append(found, stuck{origin: origin, cause: c, behind: f.writer(edge)})
 		}
 	}
-	if node := f.Graph.Nodes[c]; node.Inbox != graph.None {
+	if node := f.Graph.Nodes[c]; node.Inbox != graph.None && (f.IsPlaced(c) || !Reenters(f.Graph, c)) {
 		if origin, waits := f.log.Waiting(node.In + node.Ins - 1); waits {
 			behind := graph.None
 			if f.IsPlaced(c) {

@@ -106,7 +106,9 @@ func (j *Judge) noteReentry(made *call) {
 	if described := &j.graph.Components[c]; described.Edge != shape.Input || len(described.From) > 0 || j.parts[c].judged || !slices.Contains(j.everAway, c) {
 		return
 	}
-	passed := func(other *call) bool { return slices.Contains(other.away, c) && new(other.at(j.clock)).Compare(&made.Origin) > 0 }
+	passed := func(other *call) bool {
+		return slices.Contains(other.away, c) && new(other.at(j.clock)).Compare(&made.Origin) > 0
+	}
 	for join, p := range j.parts {
 		if p.upstream[c] && j.graph.Bypass(join).Strict && j.graph.Components[join].IfStuck == "" && slices.ContainsFunc(p.calls, passed) {
 			made.overtaken, j.parts[c].free = true, true

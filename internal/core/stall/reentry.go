@@ -1,0 +1,17 @@
+package stall
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// A value that is stuck in an input has set out on none of its paths. So a join that must keep their order can still let others pass,
+// if the input then gives that value a turn behind those. See journal/bugs/other-sources-wait-at-a-meeting.md.
+
+// Reenters reports whether a component is such an input.
+func Reenters(g *graph.Graph, c int) bool { return g.Language >= OthersSince && g.Bypass(c).Reenters }
+
+// KeepsOrder reports whether a component is such a join.
+func KeepsOrder(g *graph.Graph, c int) bool {
+	return g.Language >= graph.ChoicesSince && g.Bypass(c).Strict && g.Components[c].IfStuck != shape.Pass
+}
