@@ -114,6 +114,8 @@ today's are in [performance](../docs/performance.md).
 | [One test of order](one-test.md) | How a simulated Body is held to a case, and what that found. |
 | [A join's choice](join-choice.md) | A join that could swap paths waits, or its author chooses. |
 | [Edits](edits.md) | A deploy starts from present values. |
+| [Edits under test](edits-under-test.md) | An edited Body whose values wait is held to a case in which none does. |
+| [A deploy's frontier](deploy-frontier.md) | Each try tells the next which values are from before the deploy. |
 | [A deploy's pause](deploy-pause.md) | Members build a program before it is deployed. |
 | [Text and numbers](text-and-numbers.md) | Text is never normalised. |
 | [The sun](sun.md) | A period's order is decided once. |

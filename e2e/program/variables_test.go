@@ -69,15 +69,15 @@ func TestABacklogOutlastsEditsOfWhatItsBlockReadsAndALostHost(t *testing.T) {
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")
 	a.HeldBy("a", "b", "c")
 	for i, reads := range []string{"0", "tens", "tens + hundreds"} {
-		a.Deploy(`input "in" { type = string }
+		a.Do("deploy", "--discard", "it", Write(t, "p.hcl", `input "in" { type = string }
 variable "tens" { start = 0 }
 variable "hundreds" { start = 0 }
 map "it" {
   from  = in
   needs = ["display"]
-  to    = length(value) + ` + reads + `
+  to    = length(value) + `+reads+`
 }
-output "out" { from = it }`)
+output "out" { from = it }`))
 		Expect(t, 0, "", fmt.Sprint(10*(i+1)), "send", "tens", "--dir", a.Dir)
 		Expect(t, 0, "", "500", "send", "hundreds", "--dir", a.Dir)
 		Expect(t, 0, "", `"`+strings.Repeat("x", 1_000_000*(i+1))+`"`, "send", "in", "--dir", a.Dir)

@@ -27,6 +27,8 @@ What an action says no longer depends on the types of its values, so a wider inp
 **Cost.** Each request stores its constant headers and its default type, which is 18 bytes for JSON without headers. An edit no longer mends a wrong constant header in actions that wait, as it does not mend a body.
 Without a `body`, a GET sends none and a POST sends the value, so that edit of `method` asks.
 
-**Older actions** lack their constant headers, so a deploy asks before it changes those. The outbox knows no maker from before version 7 but the last, so an action that has waited through an edit at version 6 can still be refused unasked, with a report.
+**Older actions** lack their constant headers, so a deploy asks before it changes those. The outbox knows no maker from before version 7 but the last, so an action that had waited through an edit at version 6 could at first still be refused unasked, with a report.
+The outbox now notes the epoch of that last deploy (`Made.Unnoted`), and a deploy that edits the effect asks while its first action is from before then, or any is in doubt. That deploy may have left the effect alone, so the question can be needless.
+It misses an old action that the owner has retried behind newer ones. `TestAnActionThatHasWaitedThroughAnEditAtVersion6IsNotRefusedUnasked` failed before.
 
 **Tests.** `TestARequestGoesOutAsItWasMadeUnlessADeployHasAsked` tries every pair of eight edits. It and the three tests after it failed before.

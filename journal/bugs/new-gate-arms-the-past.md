@@ -64,4 +64,8 @@ The first try still fails, so a link or a program that leaves no time for a seco
 **Made requests.** Three values waited as the actions of a `request` whose server answered 429. A new `fold` behind it counted them, with no question, since we had looked only at connections and inboxes. Actions that wait or are in doubt now count too.
 The log does not tell an action that is turned away from one that is under way, so a `request` that is never idle is one of the [paths that never empty](deploy-asks-on-paths-that-never-empty.md).
 
-**Tests.** `TestADeployAsksAboutAnOverdueTimerOnlyIfItsBlockIsStopped`, `TestADeployWaitsOnlyForTheValuesFromBeforeItsFirstTry` and `TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests` failed before. `TestADeployCountsLaterValuesIfAnEarlierRequestWasUnanswered` guards the fresh count.
+**Tests.** `TestADeployAsksBeforeANewReaderGetsTheAnswersToEarlierRequests` failed before. `TestADeployCountsLaterValuesIfAnEarlierRequestWasUnanswered` guards the answers.
+
+## The four edges
+
+That left overdue timers behind a host that had just died, a first try that used up the time, one deploy dated by another, and a `request` that is never idle. [A frontier](../deploy-frontier.md) has replaced both the leader's memory and `mayBeStopped`, and ends all four.

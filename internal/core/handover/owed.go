@@ -228,6 +228,7 @@ func (p *Primer) asPictured(picture int) *Primer {
 		then := p.Earlier[picture]
 		p.pictured = &Primer{Plan: p.Plan, Components: then.Components, Instances: then.Instances, picture: picture}
 	}
+	p.pictured.Deployed = p.Deployed
 	return p.pictured
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -20,6 +21,8 @@ type Primer struct {
 	Instances  []component.Instance
 	// Earlier has the Plan's Programs.
 	Earlier map[int]Built
+	// Deployed is set for a component that sees the present, as an effect does. Those before it see this time, as they would for any other.
+	Deployed time.Time
 
 	picture  int
 	pictured *Primer
@@ -275,6 +278,9 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 	p.known[c] = make([]present, len(p.Components[c].Ports)) // for a loop that comes back here
 	if part := p.part(c); part != nil && (p.Instances[c].Built() || p.Components[c].Presents && !part.New) {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
+		if !p.Instances[c].Live {
+			s.now = p.Deployed
+		}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
 			p.remember(c, s.presents())
 		}
@@ -444,7 +450,7 @@ func (p *Primer) merge(s *scratch, c int) error {
 		is = component.Remembered
 	}
 	for input := range p.Components[c].From {
-		got, alone := p.read(s.Context, c, input), &scratch{Context: s.Context, ports: make([]present, len(s.ports))}
+		got, alone := p.read(s.Context, c, input), &scratch{Context: s.Context, now: s.now, ports: make([]present, len(s.ports))}
 		if alone.is = min(is, got.is); got.is != component.Absent && !got.keyed {
 			if err := p.feed(alone, c, got.deliver(nil, input)); err != nil {
 				return err

@@ -12,6 +12,8 @@ import (
 // for each key of its own state: a sum over rooms stands at its total, and not at every sum on the way.
 type scratch struct {
 	component.Context
+	// now, unless it is zero, stands in for that time.
+	now   time.Time
 	state map[string]component.Value
 	ports []present
 	// is and coming describe what is emitted from now on.
@@ -34,6 +36,21 @@ type keyedCall struct {
 type emission struct {
 	port  int
 	value component.Value
+}
+
+func (s *scratch) Now() time.Time {
+	if s.now.IsZero() {
+		return s.Context.Now()
+	}
+	return s.now
+}
+
+func (s *scratch) Evaluator() *component.Evaluator {
+	evaluator := s.Context.Evaluator()
+	if !s.now.IsZero() {
+		evaluator.Now = s.now.UnixNano()
+	}
+	return evaluator
 }
 
 // open begins a call.

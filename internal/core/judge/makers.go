@@ -10,11 +10,17 @@ import (
 
 // An outbox notes which blocks made the actions that it holds, so that a deploy can tell what becomes of them without reading any.
 
+// makersSince is the first language whose deploys do that.
+const makersSince = 7
+
 // HeldMakers lists the makers of an effect's actions that wait or are in doubt, if the deployed block is this one.
 func (b *Metadata) HeldMakers(c int, deployed shape.Maker) []record.Made {
 	flow, name := &b.Flows[b.Graph.Nodes[c].Outbox], b.Graph.Components[c].Name
 	duty, gone := flow.DutyOrZero(), b.Gone(b.Graph.Nodes[c].Outbox)
 	all := append(slices.Clone(duty.Makers), record.Made{By: deployed, After: duty.Remade, Through: flow.Head})
+	if b.Graph.Language < makersSince {
+		all[len(all)-1].Unnoted = b.Deployed.Epoch
+	}
 	return slices.DeleteFunc(all, func(m record.Made) bool {
 		return max(gone, m.After) >= m.Through && !slices.ContainsFunc(b.Doubts, func(d record.Doubt) bool { return d.Component == name && m.Covers(d.Seq) })
 	})

@@ -69,18 +69,22 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	unprimed := t.Saved().Unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
 	plan, unserved := t.ChangeFor(k, nil).Preview()
-	listed, e := changeList{changes: changes}, findEarlier(&t.Metadata, facts)
+	listed, e := changeList{changes: changes}, findEarlier(&t.Metadata, t.Saved().Unprimed(), facts)
 	upset, needs := unfinished(t, k, plan, unprimed, e), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
 	for c := range k.Graph.Components {
 		if len(upset[c]) > 0 {
-			change := listed.of(k.Graph.Components[c].Name)
-			change.Discards, change.Unfinished = append(change.Discards, upset[c]...), true
-			change.Notes = append(change.Notes, "to avoid that, deploy once those have passed")
+			noteUnfinished(listed.of(k.Graph.Components[c].Name), upset[c]...)
 		}
 		all := slices.Concat(needs[c], k.Graph.Components[c].Needs)
 		if len(needs[c]) > 0 && !AnyOffers(facts.Offers, all) {
 			change := listed.of(k.Graph.Components[c].Name)
 			change.Discards = append(change.Discards, "a present value, since no member in reach offers "+strings.Join(all, " and "))
+		}
+	}
+	changed := overtaken(e, k)
+	for _, old := range slices.Sorted(maps.Keys(changed)) {
+		if change := listed.ofOld(t.Graph.Components[old].Name); !change.Unfinished {
+			noteUnfinished(change, changed[old])
 		}
 	}
 	noteUnserved(&listed, k, unserved)
@@ -91,6 +95,11 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	noteReplays(&listed, k)
 	noteTokens(&t.Metadata, &listed, k)
 	return record.Result{Changes: facts.Queued.note(&t.Metadata, listed.changes, k), Frontier: &e.Frontier}
+}
+
+func noteUnfinished(change *record.Change, upset ...string) {
+	change.Discards, change.Unfinished = append(change.Discards, upset...), true
+	change.Notes = append(change.Notes, "to avoid that, deploy once those have passed")
 }
 
 // AnyOffers reports whether one of these members' offers meets all the needs.

@@ -27,7 +27,8 @@ func inheriting(e *earlier, k *judge.Carry) (components []int) {
 	// By component: whether it has yet to emit for something from before the deploy, and whether a new connection brings it that.
 	owes, gets := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
 	for c, old := range k.States {
-		owes[c] = old != graph.None && (e.holds(old) || hasDoubts(e.Metadata, old))
+		owes[c] = old != graph.None && (e.holds(old) || hasDoubts(e.Metadata, old) || e.isFed(old, e.owes) || lacksPresent(e, old))
+		gets[c] = hearsAnew(e, k, c)
 	}
 	for edge, old := range k.Edges {
 		if old != graph.None && e.waitsOn(old) && !onlyFills(g, edge) {
@@ -66,13 +67,37 @@ func isNewConnection(b *judge.Metadata, k *judge.Carry, old, c, input int) bool 
 	if old == graph.None {
 		return true
 	}
-	if pairer, paired := shape.Pairer(before, old); paired {
-		old = pairer
+	return !slices.ContainsFunc(before[readerFor(before, old)].From, func(was shape.Link) bool { return isSameConnection(b, k, was, link) })
+}
+
+// lacksPresent reports whether a new component has yet to take the values that give it a present one, which a further reader would miss.
+func lacksPresent(e *earlier, c int) bool {
+	part := e.unprimed[c]
+	return part != nil && part.New && e.Graph.Components[c].Presents && !e.isOwed(c)
+}
+
+// readerFor returns the component that has a block's connections, which is its pairer if it has one.
+func readerFor(components []shape.Component, c int) int {
+	if pairer, paired := shape.Pairer(components, c); paired {
+		return pairer
 	}
-	return !slices.ContainsFunc(before[old].From, func(was shape.Link) bool {
-		was = was.Written(before)
-		return was.Component == k.Components[link.Component] && before[was.Component].Ports[was.Port].Name == after[link.Component].Ports[link.Port].Name
-	})
+	return c
+}
+
+// isSameConnection compares a link of the deployed program with one of the new, as their texts have them.
+func isSameConnection(b *judge.Metadata, k *judge.Carry, was, is shape.Link) bool {
+	before, after := b.Graph.Components, k.Graph.Components
+	was, is = was.Written(before), is.Written(after)
+	return was.Component == k.Components[is.Component] && before[was.Component].Ports[was.Port].Name == after[is.Component].Ports[is.Port].Name
+}
+
+// hearsAnew reports whether an input gets a filter to which the program has yet to publish something from before.
+func hearsAnew(e *earlier, k *judge.Carry, c int) bool {
+	filters := filtersOf(&k.Graph.Components[c])
+	if old := k.States[c]; old != graph.None {
+		filters = slices.DeleteFunc(slices.Clone(filters), func(filter string) bool { return slices.Contains(filtersOf(&e.Graph.Components[old]), filter) })
+	}
+	return len(e.feeders(filters, e.owes)) > 0
 }
 
 func anyIsOverdue(b *judge.Metadata) bool {

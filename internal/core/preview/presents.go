@@ -2,6 +2,7 @@ package preview
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -30,4 +31,25 @@ func crowded(k *judge.Carry, plan, unprimed handover.Plan, behind []bool) (reade
 		}
 	}
 	return readers
+}
+
+// unheard lists the components whose new connection acts on a present value only because a reader has yet to run, and so
+// does not count as having had it. calm is the plan without such readers.
+func unheard(e *earlier, k *judge.Carry, calm handover.Plan) (components []int) {
+	if len(e.unprimed) == 0 {
+		return nil
+	}
+	acts := func(part *handover.Part, input int) bool {
+		return part != nil && slices.ContainsFunc(part.Primes, func(p handover.Prime) bool { return p.Input == input && p.Acts })
+	}
+	plan := e.PlanFor(k, e.unprimed)
+	for c, node := range k.Graph.Nodes {
+		for input := range k.Graph.Components[c].From {
+			if edge := node.In + input; k.Edges[edge] == graph.None && !onlyFills(k.Graph, edge) && !onlyPassesOn(&k.Graph.Components[c]) && acts(plan[c], input) && !acts(calm[c], input) {
+				components = append(components, c)
+				break
+			}
+		}
+	}
+	return components
 }

@@ -81,30 +81,47 @@ func someOf(names []string) []string {
 // describeActions warns, by component, of the effects that may act as soon as the program is deployed.
 func describeActions(l *ledger.Ledger, k *judge.Carry, plan handover.Plan) map[int][]string {
 	// emits has the components whose present values each may pass on for real.
-	g, emits, notes := k.Graph, make([][]string, len(k.States)), map[int][]string{}
-	for c := range g.Components {
-		component, part := &g.Components[c], plan[c]
-		var names []string
-		for input, link := range component.From {
-			if component.Slot(input) == "" || component.Presents {
-				names = append(names, emits[link.Component]...)
-			}
-		}
-		if part != nil && (!part.New || !component.Plain) { // or else its readers are primed themselves
-			for _, prime := range part.Primes {
-				if prime.Acts && (component.Slot(prime.Input) == "" || component.Presents) {
-					names = append(names, g.Components[component.From[prime.Input].Component].Name)
+	g, f, emits, notes := k.Graph, flowOf(k.Graph), make([][]string, len(k.States)), map[int][]string{}
+	acts := make([]bool, len(emits))
+	for more := true; more; { // until nothing more comes round a loop, or through the broker
+		more = false
+		for c := range g.Components {
+			names := slices.Concat(emits[c], ownPresents(l, k, c, plan[c]))
+			for edge := range g.Nodes[c].Edges {
+				if !onlyFills(g, edge) {
+					names = append(names, emits[g.Owner(g.Edges[edge].Stream)]...)
 				}
 			}
+			for _, from := range f.feeders(filtersOf(&g.Components[c]), acts) {
+				names = append(names, emits[from]...)
+			}
+			if names = someOf(names); !slices.Equal(names, emits[c]) {
+				emits[c], acts[c], more = names, true, true
+			}
 		}
-		if component.Begins && k.States[c] == graph.None && !l.View.Program.IsZero() {
-			names = append(names, component.Name)
-		}
-		if emits[c] = someOf(names); len(names) > 0 && component.Edge == shape.Effect {
+	}
+	for c := range g.Components {
+		if acts[c] && g.Components[c].Edge == shape.Effect {
 			notes[c] = []string{"it acts once on any present value of " + strings.Join(emits[c], ", ")}
 		}
 	}
 	return notes
+}
+
+// ownPresents names the components for whose present values one may emit in its first call.
+func ownPresents(l *ledger.Ledger, k *judge.Carry, c int, part *handover.Part) (names []string) {
+	component := &k.Graph.Components[c]
+	if part != nil && (!part.New || !component.Plain) { // or else its readers are primed themselves
+		for _, prime := range part.Primes {
+			if prime.Acts && !onlyFills(k.Graph, k.Graph.Nodes[c].In+prime.Input) {
+				names = append(names, k.Graph.Components[component.From[prime.Input].Component].Name)
+			}
+		}
+	}
+	if old := k.States[c]; component.Begins && (old == graph.None || l.Accounts[old].Version == 0) && !l.View.Program.IsZero() {
+		names = append(names, component.Name)
+	}
+	return names
 }
 
 func hasEmitted(l *ledger.Ledger, c int) bool {

@@ -10,7 +10,7 @@ import (
 // noteReplays names the effects that retained messages may set off, and asks if those may have done so before.
 // See journal/bugs/rollback-repeats-a-retained-press.md.
 func noteReplays(listed *changeList, k *judge.Carry) {
-	g, sources := k.Graph, map[int][]string{}
+	g, f, sources := k.Graph, flowOf(k.Graph), map[int][]string{}
 	for _, replay := range k.Edit.Replays {
 		source, known := g.Index(replay.Source)
 		if !known {
@@ -18,13 +18,10 @@ func noteReplays(listed *changeList, k *judge.Carry) {
 		}
 		reached := make([]bool, len(g.Nodes))
 		reached[source] = true
+		f.spread(reached)
 		var effects []string
-		for c := source + 1; c < len(reached); c++ {
-			component := &g.Components[c]
-			for input, link := range component.From {
-				reached[c] = reached[c] || reached[link.Component] && (component.Slot(input) == "" || component.Presents)
-			}
-			if reached[c] && component.Edge == shape.Effect {
+		for c := range reached {
+			if component := &g.Components[c]; reached[c] && component.Edge == shape.Effect {
 				effects, sources[c] = append(effects, component.Name), append(sources[c], replay.Source)
 			}
 		}

@@ -33,7 +33,9 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 		note(overqueued, "the list of keys among its many waiting values, so that new readers may get a key twice")
 	}
 	note(crowded(k, plan, unprimed, behind), "the place of a present value behind the values that wait on the way to it")
+	note(unheard(e, k, plan), "the record of which present values have reached it, since some from an earlier deploy are still on their way")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
+	note(unnoted(t, k), "actions that have waited through a deploy before version 7, which may go to errors if that was an edit too")
 	note(misreading(&t.Metadata, k), "the meaning of values that wait for it, since its new expressions would get values from before the edit")
 	note(reset(&t.Metadata, k), "the mode, retain or qos that the values which wait for it were sent under, since they get the new ones")
 	note(holding(&t.Metadata, k, refused), "actions that wait or are in doubt, which may go to errors, since both where they go and what they say have changed")

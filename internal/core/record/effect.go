@@ -34,6 +34,8 @@ type Made struct {
 	By      shape.Maker `json:"by"`
 	After   uint64      `json:"after,omitempty"`
 	Through uint64      `json:"through"`
+	// Unnoted, unless 0, is the epoch of a deploy that noted no maker. Any block may have made the actions from up to then.
+	Unnoted uint64 `json:"unnoted,omitempty"`
 }
 
 func (m Made) Covers(seq uint64) bool { return m.After < seq && seq <= m.Through }

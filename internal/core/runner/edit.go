@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -78,11 +80,16 @@ func (u *unit) firstCall() func(component.Context) error {
 		primer = u.runner.primer
 	}
 	turn, act, settled, signed, spent := u.place, !u.passive, u.settledInputs(), u.signed, u.spent && u.unprimed
+	var deployed time.Time
+	if u.live {
+		deployed = time.Unix(0, u.deployed)
+	}
 	return func(ctx component.Context) error {
 		if signed {
 			handover.UnsignZero(ctx, u.instance)
 		}
 		if primer != nil {
+			primer.Deployed = deployed
 			if err := primer.Take(ctx, u.index, turn, act, settled...); err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -228,18 +229,56 @@ func TestADeployAsksBeforeAFileWrapsLinesThatWereMadeBare(t *testing.T) {
 	o.asks(fmt.Sprintf(source, ""), "it")
 }
 
+// checkedAt6 is checked for a Body of version 6.
+func (o *owner) checkedAt6(source string) *shape.Program {
+	former, err := program.Dialect{Language: 6}.Compile("it.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
+	o.must(err)
+	former.Edit, err = program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}.Edit(former, o.kinds, false)
+	o.must(err)
+	former.Edit.From = o.saved.Graph.Hash
+	return former
+}
+
+func TestAnActionThatHasWaitedThroughAnEditAtVersion6IsNotRefusedUnasked(t *testing.T) {
+	const rest = `input "in" { type = int }; variable "unit" { start = "ml" };`
+	source := func(path, body string) string {
+		return rest + fmt.Sprintf(`http "it" {; from = in; url = "http://valve/%s"; body = "%s ${unit}";}`, path, body)
+	}
+	for when, rise := range map[string]func(o *owner, edited string) func(string) *shape.Program{
+		"at version 6": func(o *owner, _ string) func(string) *shape.Program { return o.checkedAt6 },
+		"with the rise": func(o *owner, _ string) func(string) *shape.Program {
+			return func(source string) *shape.Program { return o.checked(source, false) }
+		},
+		"after the rise": func(o *owner, edited string) func(string) *shape.Program {
+			o.asks(edited, "")
+			o.put(edited)
+			return func(source string) *shape.Program { return o.checked(source, false) }
+		},
+	} {
+		for _, edited := range []string{source("a", "shut"), source("b", "open")} {
+			o := newOwner(t, rest)
+			o.replace(o.checkedAt6(source("a", "open")))
+			o.tellLater("in", "1")
+			o.replace(o.checkedAt6(edited))
+			deploy := &record.Deploy{Program: rise(o, edited)(source("b", "shut"))}
+			if _, rejection := preview.CheckDeploy(o.speculative, deploy, preview.Facts{}); rejection == nil {
+				t.Errorf("%s, nothing asks about the edit after %s", when, edited)
+			}
+			o.endAction("it", 1)
+			if _, rejection := preview.CheckDeploy(o.speculative, deploy, preview.Facts{}); rejection != nil {
+				t.Errorf("%s, once the action is done: %v", when, rejection)
+			}
+		}
+	}
+}
+
 func TestActionsOfVersion6OutlastTheRiseAndAskBeforeTheirHeadersChange(t *testing.T) {
 	var got string
 	server := rig.Serve(t, func(_ http.ResponseWriter, r *http.Request) { got = r.URL.String() + " " + r.Header.Get("X-Door") })
 	const rest = `input "in" { type = int }; variable "unit" { start = "ml" };`
 	source := rest + `http "it" {; from = in; url = "` + server.URL + `/a"; query = { unit = unit }; headers = { "X-Door" = "garage" };}`
 	o := newOwner(t, rest)
-	former, err := program.Dialect{Language: 6}.Compile("it.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
-	o.must(err)
-	former.Edit, err = program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}.Edit(former, o.kinds, false)
-	o.must(err)
-	former.Edit.From = o.saved.Graph.Hash
-	o.replace(former)
+	o.replace(o.checkedAt6(source))
 	o.tellLater("in", "1")
 	for _, to := range []string{"/a", "/b"} {
 		source = strings.Replace(source, "/a", to, 1)

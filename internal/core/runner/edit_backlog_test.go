@@ -58,7 +58,9 @@ func TestValuesKeepTheirTimesThroughAnEditOfTheVariableThatTheirWaitFollows(t *t
 				o := newOwner(t, fmt.Sprintf(source, linger, block, edit.before))
 				o.planAfter(time.Minute, "far")
 				o.tellApart("in", "1", "2", "3")
-				o.putWithout(fmt.Sprintf(source, edit.variable, block, edit.after), "far")
+				edited := fmt.Sprintf(source, edit.variable, block, edit.after)
+				o.asksIf(edit.before != "linger", edited, "it")
+				o.confirmWithout(edited, "far")
 				o.without()
 				o.live(o.now + int64(time.Minute))
 				o.shows("out", want)
@@ -107,6 +109,12 @@ func TestAPresentValueFollowsAnOverdueTimerThoughNoValueWaits(t *testing.T) {
 func (o *owner) putWithout(source string, names ...string) {
 	o.Helper()
 	o.asks(source, "")
+	o.confirmWithout(source, names...)
+}
+
+// confirmWithout is putWithout whatever the leader would ask.
+func (o *owner) confirmWithout(source string, names ...string) {
+	o.Helper()
 	o.running = o.checked(source, false)
 	o.command(record.Command{Deploy: &record.Deploy{Program: o.running}})
 	o.config.Instances = program.Load(o.running, o.kinds)

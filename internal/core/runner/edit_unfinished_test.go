@@ -28,6 +28,15 @@ func (o *owner) asks(source, want string, offers ...[]string) {
 	}
 }
 
+// asksIf is asks for a question that only values which wait give rise to.
+func (o *owner) asksIf(waits bool, source, component string) {
+	o.Helper()
+	if !waits {
+		component = ""
+	}
+	o.asks(source, component)
+}
+
 // waitsFor checks that a deploy asks about a component until all have run, and then makes it.
 func (o *owner) waitsFor(source, component string) {
 	o.Helper()
@@ -162,7 +171,7 @@ func TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram(t *tes
 	o.asks(relayed("value > 0")+guarded, "")
 	o.without("relay", "some")
 	o.tell("set", "0")
-	o.waitsFor(relayed("value > 0")+guarded, "g")
+	o.waitsFor(relayed("value > 0")+guarded, "armed g")
 	o.tell("door", "2")
 	o.shows("alarm", "2")
 }
@@ -289,8 +298,6 @@ func TestADeployDoesNotAskAboutWaitingValuesThatReachNothingNew(t *testing.T) {
 	for _, edit := range [][2]string{
 		{text("value"), text("value") + `output "early" { from = in }`},
 		{text("value"), text("value") + gate},
-		{text("value"), text(`"${value}"`)},
-		{text("value"), text("value * unit")},
 		{text("value") + gate, text("value") + gate + `output "siren" { from = g }`},
 	} {
 		o := newOwner(t, base+edit[0])

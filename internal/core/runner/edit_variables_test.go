@@ -111,7 +111,7 @@ func TestValuesThatWaitForABlockStayWhenItReadsOtherVariables(t *testing.T) {
 				o.tellLater(told[0], told[1])
 			}
 			for _, reads := range edit.reads[1:] {
-				o.asks(edit.variables+fmt.Sprintf(source, reads), "")
+				o.asksIf(name != "renamed", edit.variables+fmt.Sprintf(source, reads), "it")
 				o.put(edit.variables + fmt.Sprintf(source, reads))
 			}
 			o.advanceCheckpoint()
@@ -141,14 +141,14 @@ func TestValuesThatWaitForABlockStayWhenItReadsNoMoreVariables(t *testing.T) {
 	const source = `input "in" { type = int }; variable "a" { start = 10 }; map "it" {; from = in; to = value + %s;}; output "out" { from = it }`
 	for _, stopped := range []string{"it.variables", "it"} {
 		t.Run(stopped, func(t *testing.T) {
-			if t.Parallel(); stopped == "it" && known.Bug(t, `it asks about "it"`) {
+			if t.Parallel(); stopped == "it" && known.Bug(t, "would discard saved data of it") {
 				return
 			}
 			o := newOwner(t, fmt.Sprintf(source, "a"))
 			o.sleep(stopped)
 			o.tellLater("in", "1")
 			o.tellLater("a", "20")
-			o.asks(fmt.Sprintf(source, "100"), "")
+			o.asks(fmt.Sprintf(source, "100"), "it")
 			o.put(fmt.Sprintf(source, "100"))
 			o.sleep("")
 			o.shows("out", "101")
@@ -165,7 +165,7 @@ func TestValuesThatWaitForABlockStayWhenBothTheirTypeAndItsVariablesChange(t *te
 	o.tellLater("a", "20")
 	o.tellLater("in", "2")
 	edited := fmt.Sprintf(source, "float", "a + b + 0.5")
-	o.asks(edited, "")
+	o.asks(edited, "it")
 	o.must(preview.CheckWidening(o.speculative, &record.Deploy{Program: o.checked(edited, false)}))
 	o.put(edited)
 	o.asks(strings.Replace(fmt.Sprintf(source, "float", "a + 0.5"), "float", "int", 1), "it")

@@ -54,7 +54,7 @@ func TestATwinComesAtOnceButGoesOnlyWhenLevelWithItsJoin(t *testing.T) {
 	o.tellLater("front", "2")
 	o.tellLater("back", "3")
 	elsewhere := without + strings.Replace(doorAlarm, "from = doors", "from = back", 1)
-	o.asks(elsewhere, "chime")
+	o.asks(elsewhere, "breach chime")
 	o.without()
 	o.asks(elsewhere, "")
 	o.put(elsewhere)

@@ -50,14 +50,14 @@ func (l latitude) widen(components []shape.Component, instance func(int) *compon
 				level = max(level, unordered)
 			}
 			// Rule 7.
-			if level == unordered && described.State != "" || (timed || described.Timely) && (late || moved) {
+			if level == unordered && (described.State != "" || described.Timely) || (timed || described.Timely) && (late || moved) {
 				level = unknown
 			}
 			enters := described.Inbox != "" && described.Edge != shape.Input
 			if timed || described.Inbox != "" {
 				sources[c] = []int{c}
 			}
-			l.levels[name], l.late[name], l.loose[name] = level, l.late[name] || late || timed || enters, l.loose[name] || loose || enters
+			l.levels[name], l.late[name], l.loose[name] = level, l.late[name] || late || timed || enters || instance(c).Live && described.Edge == shape.Inner, l.loose[name] || loose || enters
 		}
 	}
 }

@@ -29,7 +29,9 @@ func (c *checker) slotOf(name string) int {
 func (c *checker) variable(path hcl.Traversal) node {
 	name, at := path.RootName(), path[0].SourceRange()
 	number := c.slotOf(name)
-	c.trace("variable", name)
+	if c.traceWording("variable", name); number >= 0 || name == "now" {
+		traceTo(c.Sense, name)
+	}
 	switch {
 	case number >= 0:
 		c.outmost = min(c.outmost, number)
@@ -42,7 +44,7 @@ func (c *checker) variable(path hcl.Traversal) node {
 	if c.Named != nil && name != "now" {
 		if named, steps := c.Named(path); named != nil {
 			c.outmost = -1
-			c.trace(c.pathOf(path[:steps]), named.Type)
+			c.traceWording(c.pathOf(path[:steps]), named.Type)
 			return c.traverse(calling(named.Type, named.read), c.pathOf(path[:steps]), path[steps:])
 		}
 	}

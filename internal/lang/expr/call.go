@@ -69,6 +69,7 @@ func (c *checker) call(e *hclsyntax.FunctionCallExpr) node {
 func (c *checker) apply(name string, at hcl.Range, args ...node) node {
 	if c.trace("call", name, len(args)); timeFunctions[name] != nil {
 		traceTo(c.Trace, c.Zone)
+		traceTo(c.Sense, c.Zone)
 	}
 	return functions[name](call{name: name, at: at, args: args, zone: c.Zone, env: &c.Env})
 }

@@ -48,6 +48,8 @@ type Env struct {
 	Trace io.Writer
 	// Gist, if set, receives the same without the zone, and of each constant only the part that a path selects.
 	Gist io.Writer
+	// Sense, if set, receives the gist with the zone, and without the names and types of what is Named.
+	Sense io.Writer
 	// Budget pays for the compiling. All the expressions of one file share it.
 	Budget *Budget
 }
@@ -128,6 +130,11 @@ type checker struct {
 func reject(at hcl.Range, format string, args ...any) { panic(Mistakef(at, format, args...)) }
 
 func (c *checker) trace(parts ...any) {
+	c.traceWording(parts...)
+	traceTo(c.Sense, parts...)
+}
+
+func (c *checker) traceWording(parts ...any) {
 	traceTo(c.Trace, parts...)
 	traceTo(c.Gist, parts...)
 }
@@ -179,6 +186,7 @@ func (c *checker) check(e hcl.Expression, want *value.Type) node {
 	}
 	if _, isPath := e.(*hclsyntax.ScopeTraversalExpr); isPath && n.constant {
 		traceValue(c.Gist, n.known(), n.of)
+		traceValue(c.Sense, n.known(), n.of)
 	}
 	c.trace(";")
 	c.outmost = min(c.outmost, outer)

@@ -22,6 +22,7 @@ func (b *builder) Language() int { return int(b.language) }
 
 func (b *builder) Zone() *time.Location {
 	b.note(b.zone)
+	b.noteSense(b.zone)
 	return cmp.Or(b.zone, time.UTC)
 }
 
@@ -92,7 +93,10 @@ func (b *builder) Has(attribute string) bool {
 }
 
 func (b *builder) Constant(attribute string, want *value.Type) value.Value {
-	v, _ := b.tracedConstant(b.require(attribute), want, b.traceOf(attribute))
+	v, of := b.tracedConstant(b.require(attribute), want, b.traceOf(attribute))
+	if b.config != nil && attribute != "needs" {
+		_, _ = b.noteSense(attribute, of).Write(of.Append(nil, v)) // a hash never fails
+	}
 	b.budget.Keep(b.d.block.DefRange(), v) // a kind may well copy it
 	return v
 }
@@ -104,7 +108,7 @@ func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *ex
 // ExprWithFields is Expr with the Fields of expr.Env.
 func (b *builder) ExprWithFields(attribute string, fields map[string]*value.Type, want *value.Type, vars ...expr.Var) *expr.Expr {
 	t := b.require(attribute)
-	env := expr.Env{Label: attribute, Salt: b.d.Name, Vars: vars, Fields: fields, Trace: b.traceOf(attribute)}
+	env := expr.Env{Label: attribute, Salt: b.d.Name, Vars: vars, Fields: fields, Trace: b.traceOf(attribute), Sense: b.noteSense(attribute)}
 	if b.kind.Standard && b.from.Count > 0 && len(vars) > 0 && !slices.Contains(b.unvaried, attribute) {
 		env.Named = b.named(t.scope)
 	}
@@ -172,7 +176,7 @@ func (b *builder) File(attribute string) []byte {
 		b.Fail(attribute, "%v", err)
 	}
 	if b.budget.Spend(b.d.block.DefRange(), len(b.files[name])/8); b.config != nil {
-		_, _ = b.config.Write(b.files[name]) // a hash never fails
+		_, _ = io.MultiWriter(b.config, b.config.sense).Write(b.files[name]) // a hash never fails
 	}
 	return b.files[name]
 }

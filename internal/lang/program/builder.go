@@ -131,6 +131,9 @@ func (b *builder) describe(processor component.Processor) {
 		if gist := sum(b.config.gist, nil); gist != b.d.Config && anywhere && b.language >= gistSince {
 			b.d.Gist = gist
 		}
+		if b.d.Edge == shape.Inner && b.language >= senseSince {
+			b.d.Sense = digest(b.config.sense)
+		}
 	}
 	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
 	if pacer, ok := processor.(interface{ Paces() bool }); ok {

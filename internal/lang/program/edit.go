@@ -94,7 +94,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		_, e.recast = slices.BinarySearch(since.Recast, e.before.Name)
 		o.attempt(func() {
 			state := e.withLegacy(e.state())
-			state.Holding, state.Hears = e.holding(), e.hears()
+			state.Holding, state.Hears, state.Rewritten = e.holding(), e.hears(), e.rewritten()
 			e.noteRewording(&state)
 			gaps := e.gaps(from.Bookmarks[e.before.Name])
 			if len(gaps) > 0 && e.before.Config == e.after.Config { // The note starts it anew.
@@ -269,6 +269,20 @@ func (e editor) onlyNamesZone() bool {
 	e.zone = time.FixedZone(e.formerZone, 0)
 	e.build(probe)
 	return probe.State == e.before.State
+}
+
+// rewritten reports whether a block may give other results for the same values. Where the deployed one has no Sense, any edit
+// may, unless it is one of needs, names or the types that it reads.
+func (e editor) rewritten() bool {
+	switch {
+	case e.after.Sense == "" || e.before.Config == e.after.Config || e.before.Sense == e.after.Sense && len(e.formerNames) == 0:
+		return false
+	case e.running.Retired: // It has given no results, and its owner has been told to edit it.
+		return false
+	case e.before.Sense != "":
+		return e.before.Sense != e.built().Sense
+	}
+	return !e.retyped && cmp.Or(e.before.Gist, e.before.Config) != cmp.Or(e.built().Gist, e.built().Config)
 }
 
 // hears reports whether an edited source says that it still hears all that it did.

@@ -102,6 +102,9 @@ func (b *builder) named(in *scope) func(hcl.Traversal) (*expr.Named, int) {
 				r.named.Field = i
 			}
 		}
+		if b.config != nil {
+			b.noteSense(b.formerLink(b.reads[at].link))
+		}
 		return b.reads[at].named, steps
 	}
 }
@@ -118,7 +121,7 @@ func (o *outline) refuseVariables(in *scope) func(hcl.Traversal) (*expr.Named, i
 
 func (b *builder) Follow(attribute string, want *value.Type) (*expr.Expr, value.Value) {
 	t := b.require(attribute)
-	e := b.compile(t, want, expr.Env{Label: attribute, Timeless: true, Named: b.named(t.scope), Trace: b.traceOf(attribute)})
+	e := b.compile(t, want, expr.Env{Label: attribute, Timeless: true, Named: b.named(t.scope), Trace: b.traceOf(attribute), Sense: b.noteSense(attribute)})
 	start, err := expr.Moment{Variables: memoryOf(b.reads).current(value.Null())}.Eval(e)
 	if err != nil {
 		reject(t.Range(), "%v, with the start of each variable", err)

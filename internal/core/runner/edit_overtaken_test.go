@@ -1,0 +1,110 @@
+package runner
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// See journal/bugs/edit-overtakes-waiting-values.md and journal/edits-under-test.md.
+
+func TestADeployAsksOnlyIfItChangesWhatWaitingValuesHaveYetToMeet(t *testing.T) {
+	t.Parallel()
+	const source = `input "in" { type = int }; input "side" { type = int }; variable "limit" { start = 30 };
+		map "far" {; from = in; to = value;}; filter "hot" {; from = [far]; when = value > limit;}; output "out" { from = hot };
+		map "aside" {; from = side; to = value + 1;}; http "fan" {; from = far; url = "http://fan/a"; headers = { "X-Room" = "den" }; body = "on";};`
+	for name, c := range map[string]struct {
+		edit  []string
+		asked string
+	}{
+		"an expression":      {[]string{"value > limit", "value < limit"}, "hot"},
+		"the stopped block":  {[]string{"to = value;", "to = value * 2;"}, "far"},
+		"a lost connection":  {[]string{"from = [far]", "from = [side]"}, "hot"},
+		"an action's body":   {[]string{`"on"`, `"off"`}, "fan"},
+		"an action's header": {[]string{"den", "hall"}, "fan"},
+		"a removed effect":   {[]string{source[strings.Index(source, "http "):], ""}, "fan"},
+
+		"another branch":     {edit: []string{"value + 1", "value + 2"}},
+		"an address":         {edit: []string{"fan/a", "fan/b"}},
+		"needs":              {edit: []string{"to = value;", `to = value; needs = ["attic"];`}},
+		"a further source":   {edit: []string{"from = [far]", "from = [far, side]"}},
+		"a wider input":      {edit: []string{`"in" { type = int }`, `"in" { type = float }`}},
+		"a renamed variable": {edit: []string{`"limit" { start = 30 }`, `"top" {; start = 30; renamed_from = "limit";}`, "> limit", "> top"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o, edited := newOwner(t, source), strings.NewReplacer(c.edit...).Replace(source)
+			o.sleep("far")
+			o.tellLater("in", "25")
+			o.asks(edited, c.asked)
+			o.sleep("")
+			o.endAction("fan", 1)
+			o.asks(edited, "")
+		})
+	}
+}
+
+const scene = `input "in" { type = int }; variable "level" { start = 1 }; map "far" {; from = in; to = value;};
+	mqtt_out "say" {; from = %s; topic = "scene/${value}";};`
+
+const hearsScene = `mqtt_in "hear" {; topic = "scene/+"; payload = int; retained = "ignore";}; http "lamp" {; from = hear; url = "http://lamp"; body = "on";}`
+
+func TestADeployFollowsWaitingValuesThroughTheBodysBroker(t *testing.T) {
+	t.Parallel()
+	says := fmt.Sprintf(scene, "far")
+	for _, c := range []struct{ before, after, asked string }{
+		{"", hearsScene, "hear"},
+		{hearsScene, strings.Replace(hearsScene, `"on"`, `"off"`, 1), "lamp"},
+		{"", strings.Replace(hearsScene, "scene/", "other/", 1), ""},
+	} {
+		o := newOwner(t, says+c.before)
+		o.asks(says+c.after, "")
+		o.sleep("far")
+		o.tellLater("in", "1")
+		o.asks(says+c.after, c.asked)
+	}
+}
+
+func TestADryRunNamesAnEffectThatActsThroughTheBodysBroker(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, fmt.Sprintf(scene, "far")+hearsScene)
+	o.says(fmt.Sprintf(scene, "level")+hearsScene, false, `"lamp","action":"kept","notes":["it acts once on any present value of level"]`)
+}
+
+func TestADryRunNamesAnEffectBehindAVariableThatHasYetToBegin(t *testing.T) {
+	t.Parallel()
+	const source = `input "in" { type = int }; variable "old" { start = 1 }; variable "level" {; from = old; start = 1;};`
+	o := newOwner(t, `input "in" { type = int }; variable "old" { start = 1 };`)
+	o.putWithout(source, "level")
+	o.says(source+`http "lamp" {; from = level; url = "http://lamp";}`, false, "any present value of level")
+}
+
+func TestADeployAsksIfAPresentValueThatIsOwedWouldChangeItsOutcome(t *testing.T) {
+	t.Parallel()
+	const base = `input "a" { type = int }; variable "level" { start = 1 }; variable "copy" {; from = level; start = 0;};`
+	const both, lamp = `combine "both" { from = { a = a } };`, `output "lamp" { from = %s };`
+	for name, c := range map[string]struct{ away, first, second string }{
+		"it loses its source":        {"lamp", fmt.Sprintf(lamp, "level"), fmt.Sprintf(lamp, "a")},
+		"it would get it twice":      {"lamp", fmt.Sprintf(lamp, "copy"), fmt.Sprintf(lamp, "[copy, level]")},
+		"a new reader would lack it": {"both", both, both + fmt.Sprintf(lamp, "both")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t, base)
+			o.tellLater("a", "5")
+			o.putWithout(base+c.first, c.away)
+			o.waitsFor(base+c.second, "lamp")
+		})
+	}
+}
+
+// See journal/bugs/present-value-sees-its-effects-time.md.
+func TestAnEffectsPresentValueIsJudgedByTheTimeOfItsDeploy(t *testing.T) {
+	t.Parallel()
+	const base = `variable "armed" { start = true };`
+	o := newOwner(t, base)
+	o.putWithout(base+fmt.Sprintf(`filter "late" {; from = armed; when = unix(now) > %d;}; http "siren" {; from = late; url = "http://siren";}`, o.now/1e9+60), "siren")
+	o.planAfter(time.Hour)
+	if actions := len(o.outbox("siren")); actions > 0 {
+		t.Errorf("it has %d actions, since its host came late", actions)
+	}
+}
