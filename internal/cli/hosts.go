@@ -34,6 +34,11 @@ func addressFlags(cmd *cobra.Command, options *host.Options) {
 		options.Hold = &hold
 		return err
 	})
+	cmd.Flags().BoolFunc("sleeps", "this machine sleeps or is switched off at times; remembered (default: if it shows a battery)", func(text string) error {
+		sleeps, err := strconv.ParseBool(text)
+		options.Sleeps = &sleeps
+		return err
+	})
 }
 
 // enrolling is what init, join and recover share.
@@ -84,8 +89,8 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*ap
 		err = errors.Join(err, h.Abort())
 		next = "\nStart the host with: bodyline run" + a.dirFlag()
 	case !errors.Is(err, host.ErrLocked):
-	case e.options.Listen != "" || e.options.Advertise != nil || e.options.Hold != nil:
-		err = fmt.Errorf("the host in %s is running; stop it to change --listen, --advertise or --hold", dir)
+	case e.options.Listen != "" || e.options.Advertise != nil || e.options.Hold != nil || e.options.Sleeps != nil:
+		err = fmt.Errorf("the host in %s is running; stop it to change --listen, --advertise, --hold or --sleeps", dir)
 	default:
 		var c *client.Client
 		if c, err = client.Connect(client.Options{Dir: dir}); err == nil {
@@ -153,6 +158,7 @@ func (a *app) found() *cobra.Command {
 					}
 				}
 			}
+			a.askWhetherItSleeps(cmd.Context(), &e.options)
 			ctx, cancel := a.bounded(cmd.Context())
 			defer cancel()
 			return a.enrol(&e, "Founded",
@@ -182,6 +188,7 @@ func (a *app) join() *cobra.Command {
 			if err := e.settle(); err != nil {
 				return err
 			}
+			a.askWhetherItSleeps(cmd.Context(), &e.options)
 			return choosingSeats(cmd.Context(), &e, func() error {
 				ctx, cancel := a.bounded(cmd.Context())
 				defer cancel()

@@ -32,6 +32,7 @@ func (s settings) with(options Options) settings {
 	if options.Hold != nil {
 		s.Declines = !*options.Hold
 	}
+	s.Sleeps = cmp.Or(options.Sleeps, s.Sleeps)
 	return s
 }
 

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 const surveyEvery = 2 * time.Second
@@ -134,6 +136,13 @@ const drainLimit = time.Second
 
 // Portable reports whether the machine is a laptop or a phone, which its Bodies take for a sleeper from the start.
 func (h *Host) Portable() bool { return h.portable }
+
+// KnowsWhetherItSleeps reports whether the host in dir would see a battery, or has its owner's word.
+func KnowsWhetherItSleeps(dir string) bool {
+	settings, _ := hostdir.ReadSettings(filepath.Join(dir, hostdir.IdentityFolder))
+	l, _ := newLab(&Host{})
+	return settings.Sleeps != nil || hardware.Portable(l.machineDir())
+}
 
 // Sleep is Leave for a machine that is about to suspend. Its Bodies then count it as a sleeper.
 func (h *Host) Sleep(ctx context.Context) {

@@ -50,6 +50,8 @@ type Options struct {
 	// Hold, if false, declines to keep any Body's log, as for a board whose flash must be spared.
 	// It is remembered, and nil leaves it so.
 	Hold *bool
+	// Sleeps says whether the machine sleeps, whatever batteries it shows. It is remembered, and nil leaves it so.
+	Sleeps *bool
 	// MDNS lets the host find moved members, and be found, by multicast on its local networks.
 	// A host that listens on loopback, or runs under lab conditions, never does.
 	MDNS bool
@@ -105,7 +107,7 @@ type Host struct {
 	shuttingDown atomic.Bool
 	lifted       atomic.Bool
 	highest      atomic.Int64
-	// portable is set on a laptop or a phone.
+	// portable is set on a laptop or a phone, or by the owner's word.
 	portable bool
 
 	ctx    context.Context
@@ -147,7 +149,6 @@ func Open(options Options) (_ *Host, err error) {
 	if h.lab != nil {
 		h.options.Ceiling = cmp.Or(h.options.Ceiling, h.lab.current.Load().Ceiling)
 	}
-	h.portable = hardware.Portable(h.lab.machineDir())
 	if h.lock, err = lockFolder(options.Dir); err != nil {
 		return nil, err
 	}
@@ -160,6 +161,7 @@ func Open(options Options) (_ *Host, err error) {
 		h.lock.Close()
 		return nil, err
 	}
+	h.portable = *cmp.Or(h.identity.settings.Sleeps, new(hardware.Portable(h.lab.machineDir())))
 	h.assemble(listener)
 	for _, m := range memberships {
 		h.adopt(m)

@@ -6,7 +6,7 @@
 
 **Cause.** A board was asked only after five minutes, so that a nap would not cost a copy of the state. That price was assumed for every Body, though a small one is copied in a moment.
 
-**Still open** for laptops whose batteries the host cannot see, until their first long absence marks them as sleepers.
+That left laptops whose batteries the host cannot see, until their first long absence marked them as sleepers.
 
 **What failed.** In `2d9c3364`, a member stood in after 10 s and a second for each MiB stored. That mended this case, but an independent tester (a model), on the fixes to disks and holders, found three that it brought in.
 
@@ -23,6 +23,18 @@ The other can come at every power cut in a home where only some hosts have a bat
 | 10 s for every Body | It has the same faults, and each reboot of a server would write gigabytes to a board's card. |
 | A stopping holder waits until a board has its seat | It covers only clean stops, and a lid does not wait for a copy. |
 
-**Test.** `TestBoardsStandInForLaptopsThatNothingMarksAsSleepers` is marked to fail. The story `hand-back` requires that nobody stands in before the five minutes.
+No delay can serve both cases, since a stand-in that may save with one holder must be [waited for after a power cut](one-old-image.md).
 
-No delay can serve both cases, since a stand-in that may save with one holder must be [waited for after a power cut](one-old-image.md). That is still no limit: `join` could ask the owner whether a host without a visible battery sleeps. It has not been built.
+**Fix.** The fact is recorded. At a terminal, `init` and `join` ask whether a host that shows no battery sleeps, and `--sleeps` gives the answer ahead. The host's folder keeps it, and it then counts exactly as a battery does.
+So nothing new is sent, and the fix needs no version. `--sleeps=false` also overrules a battery, for an old laptop that serves.
+
+| Option | Why it lost |
+|---|---|
+| Refuse a join that has no answer | Every script that sets up a board would break. |
+| Take a host without an answer for a sleeper | Scripts would then be asked for one holder or three, and a server would rank below boards for three days. |
+| Wait at the question for ever | A script that is started from a terminal would hang. It goes on after 30 s, and is not asked with `--json` or as a background job. |
+
+**What stays.** A host that shows no battery, announces no sleep and was given no answer looks like a server until its first absence. A running host is not asked, and takes `run --sleeps`.
+
+**Tests.** `TestLaptopsWithoutAVisibleBatteryLeaveTheMajorityAtHome` and `TestAHostIsAskedOnceWhetherItSleeps` fail when the answer is dropped. The first replaces a marked test whose laptops gave none, and stops both at once where that waited 30 s.
+The story `hand-back` requires that nobody stands in before the five minutes.

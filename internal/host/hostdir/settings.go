@@ -22,6 +22,8 @@ type Settings struct {
 	Advertise []string `json:"advertise,omitempty"`
 	// Declines is set on a host that does not want to be a holder.
 	Declines bool `json:"declines,omitempty"`
+	// Sleeps is the owner's word on whether the machine sleeps, or nil if there is none.
+	Sleeps *bool `json:"sleeps,omitempty"`
 	// Bound is the address that Listen last came to.
 	Bound netip.AddrPort `json:"bound"`
 }
