@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // unpackFailure appends a value of the error stream, with any packed value turned into JSON.
@@ -20,11 +19,8 @@ func unpackFailure(dst, text []byte) ([]byte, error) {
 	if failure.Packed == nil {
 		return append(dst, text...), nil
 	}
-	typ, err := value.ParseType(failure.Packed.Type)
-	if err != nil {
+	if err := failure.Unpack(); err != nil {
 		return dst, err
 	}
-	failure.Value, _ = typ.ToJSON(nil, failure.Packed.Data) // A malformed value must not block the stream.
-	failure.Packed = nil
 	return append(dst, wire.MustJSON(failure)...), nil
 }

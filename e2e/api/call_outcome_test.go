@@ -161,3 +161,45 @@ output "news" {; from = priced; keep = 1;}`
 		t.Errorf("the call gave %d, and its repeat %d", first, again)
 	}
 }
+
+// See journal/bugs/read-failure-leaves-call-unknown.md.
+func TestARepeatedCallLearnsOfALargeFailureThatHasBeenRead(t *testing.T) {
+	t.Parallel()
+	failAfterATimeout(t, "order = value, call = value.call, rest = range(0, 90000)")
+}
+
+// Its value is too large to be saved as JSON.
+func TestARepeatedCallLearnsOfAPackedFailureThatHasBeenRead(t *testing.T) {
+	t.Parallel()
+	failAfterATimeout(t, "order = value, rest = range(0, 500000)")
+}
+
+// See journal/bugs/call-told-of-anothers-failure.md.
+func TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved(t *testing.T) {
+	t.Parallel()
+	failAfterATimeout(t, "order = { call = lower(value.call), seats = value.seats }")
+}
+
+// See journal/bugs/call-told-of-anothers-failure.md.
+func TestACallLearnsOfAFailureWhoseIDAnIndexHasMoved(t *testing.T) {
+	t.Parallel()
+	failAfterATimeout(t, `order = { call = value["call"], seats = value.seats }`)
+}
+
+// See journal/bugs/call-told-of-anothers-failure.md.
+func TestACallLearnsOfAFailureBehindAJoinWithASourceWithoutCalls(t *testing.T) {
+	t.Parallel()
+	testkit.Long(t)
+	NeedCurl(t)
+	const source = `input "order" { type = { call = string, seats = int } }
+input "walk_in" { type = int }
+map "wrapped" {; from = order; to = { order = value };}
+map "other" {; from = walk_in; to = { order = { call = "", seats = value } };}
+map "priced" {; from = [wrapped, other]; to = { call = value.order.call, seats = 1 % value.order.seats };}
+output "news" {; from = priced; keep = 1;}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(source, ";", "\n"))
+	if status, _ := Issue(t, d.Dir, "use").CurlCallWithin("3s", "key", 0); status != 422 {
+		t.Errorf("the call gave %d", status)
+	}
+}

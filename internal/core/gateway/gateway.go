@@ -136,8 +136,9 @@ func (g *Gateway) Submit(by *service.Caller, command record.Command, done func(r
 	}
 	op := &operation{kind: msg.UpSubmit, by: by, order: msg.Order(&command)}
 	if bulk := command.Bulk(); bulk > g.member.Tuning.LargeBytes() {
+		program := g.member.ProgramToPack()
 		op.bulk, op.pack = bulk, func(p *blob.Packer) []byte {
-			command.Pack(p)
+			command.Pack(p, program)
 			return wire.MustJSON(command)
 		}
 	} else {

@@ -35,8 +35,7 @@ const mostSetbacks = 4
 
 // noteSetback keeps a failure with its call, since it may be read before any try has seen it.
 // See journal/bugs/read-failure-leaves-call-unknown.md.
-func (b *Metadata) noteSetback(failure []byte, component, cause string) {
-	_, id := record.ReadFailedCall(failure, b.Graph)
+func (b *Metadata) noteSetback(id, component, cause string) {
 	if id == "" {
 		return
 	}

@@ -32,9 +32,11 @@ func (b *Metadata) appendFailures(failures []byte, explains map[int]uint64) (cau
 	b.AppendValues(graph.ErrorStream, failures)
 	position := 0
 	for text := range wire.Each(failures) {
-		size := len(text)
+		size, call := len(text), ""
 		if ref, ok := blob.Read(text); ok {
-			text, size = ref.Head, size+ref.Bytes()
+			text, size, call = ref.Head, size+ref.Bytes(), record.NamedCall(ref.Head)
+		} else {
+			_, call = record.ReadFailedCall(text, b.Graph)
 		}
 		component, cause, _ := record.Blame(text)
 		if c, known := b.Graph.Index(component); known {
@@ -42,7 +44,7 @@ func (b *Metadata) appendFailures(failures []byte, explains map[int]uint64) (cau
 			b.countUnread(component, size)
 		}
 		b.hearFailure(component, cause)
-		b.noteSetback(text, component, cause)
+		b.noteSetback(call, component, cause)
 		if seq, doubted := explains[position]; doubted {
 			causes[seq] = fmt.Sprintf("%.200s", cause) // there may be thousands, and the error stream has the rest
 		} else {

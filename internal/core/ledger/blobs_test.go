@@ -25,7 +25,7 @@ func (r *rig) sendLarge(p *blob.Packer, sender, first uint64, values ...string) 
 // passLarge takes values to the lamp, and keeps the first as state.
 func (r *rig) passLarge(p *blob.Packer, values ...string) *record.Step {
 	step := r.through(values...)
-	step.Pack(p)
+	step.Pack(p, nil)
 	return step
 }
 

@@ -95,7 +95,7 @@ func (h *darkHouse) pass(c int, values []string) {
 		Epoch: h.View.Plan.Epoch, Host: h.host, Version: h.HostVersions[0][0], Takes: []record.Take{{Edge: node.In, Count: len(values)}},
 		Emissions: []record.Emission{{Stream: node.Out, Count: len(values), Written: len(values), Values: pack(values...)}},
 	}
-	s.Pack(&h.packer)
+	s.Pack(&h.packer, nil)
 	h.mustPropose(s.Append(nil))
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/service"
@@ -96,6 +97,14 @@ func (m *Facts) SetView(view *view.View) { m.view.Store(view) }
 
 // Program is the deployed program as built here, or nil until it has arrived. It may be read from any goroutine.
 func (m *Facts) Program() *Program { return m.program.Load() }
+
+// ProgramToPack is what a record's Pack is to be given.
+func (m *Facts) ProgramToPack() *graph.Graph {
+	if program := m.Program(); program != nil && m.View().Version >= record.NamedCallsSince {
+		return program.Graph
+	}
+	return nil
+}
 
 // SetProgram replaces the Program.
 func (m *Facts) SetProgram(program *Program) { m.program.Store(program) }

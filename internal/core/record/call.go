@@ -3,9 +3,11 @@ package record
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -54,14 +56,39 @@ func ReadFailedCall(failure []byte, g *graph.Graph) (f Failure, id string) {
 	if !bytes.Contains(failure, []byte(BeforeCallID)) || json.Unmarshal(failure, &f) != nil {
 		return Failure{}, ""
 	}
+	return f, f.call(g)
+}
+
+func (f *Failure) call(g *graph.Graph) (id string) {
 	c, known := g.Index(f.Component)
 	request := []string{"request"} // An effect's failure has its value there, once its action is made.
 	if !known || g.Components[c].CallIn == nil {
-		return f, CallOf(f.Value, request)
+		return CallOf(f.Value, request)
 	}
 	path := g.Components[c].CallIn
 	if g.Components[c].Edge == shape.Effect {
-		return f, CallOf(f.Value, append(request, path...), path)
+		return CallOf(f.Value, append(request, path...), path)
 	}
-	return f, CallOf(f.Value, path)
+	return CallOf(f.Value, path)
 }
+
+// NamedCallsSince is the first version in which a failure that is stored beside the log has its call's id in the log.
+const NamedCallsSince = 7
+
+// longestCallID is more than a host makes.
+const longestCallID = 64
+
+// appendCall adds a field with that id to the first ones of a large failure, if it is a call's.
+func appendCall(head, failure []byte, g *graph.Graph) []byte {
+	var f Failure
+	if g == nil || json.Unmarshal(failure, &f) != nil || f.Unpack() != nil {
+		return head
+	}
+	if id := f.call(g); id != "" && len(id) <= longestCallID {
+		return append(append(head, `,"`+CallField+`":`...), wire.MustJSON(id)...)
+	}
+	return head
+}
+
+// NamedCall reads the id from the Head of a large failure. It is empty if that has none.
+func NamedCall(head []byte) (id string) { return CallOf(append(slices.Clip(head), '}')) }

@@ -51,6 +51,19 @@ func (f *Failure) Attach(t ValueType, data []byte) {
 	f.Value, f.Packed = nil, &Packed{Type: t.String(), Data: data}
 }
 
+// Unpack turns a Packed value into JSON. A malformed one is left out, since it must not block the stream.
+func (f *Failure) Unpack() error {
+	if f.Packed == nil {
+		return nil
+	}
+	t, err := value.ParseType(f.Packed.Type)
+	if err == nil {
+		f.Value, _ = t.ToJSON(nil, f.Packed.Data)
+		f.Packed = nil
+	}
+	return err
+}
+
 // Size is about what the failure takes in a record.
 func (f *Failure) Size() int {
 	if f.Packed != nil {

@@ -15,7 +15,8 @@ import (
 func (s *Send) Pack(p *blob.Packer) { s.Values = p.Values(s.Values, false) }
 
 // Pack names the step's large values, stretches of small ones, state and failures, and folds its keys if they are many. It is then only for Append.
-func (s *Step) Pack(p *blob.Packer) {
+// With a program, a large failure says whose call it is. That must wait for NamedCallsSince.
+func (s *Step) Pack(p *blob.Packer, program *graph.Graph) {
 	for i := range s.Emissions {
 		s.Emissions[i].Values = p.Values(s.Emissions[i].Values, true)
 	}
@@ -33,7 +34,7 @@ func (s *Step) Pack(p *blob.Packer) {
 			}
 		}
 	}
-	s.Failures = packFailures(p, s.Failures)
+	s.Failures = packFailures(p, s.Failures, program)
 }
 
 func (s *Step) Blobs() (ids []blob.ID) {
@@ -50,13 +51,13 @@ func (s *Step) Blobs() (ids []blob.ID) {
 	return blob.AppendIDs(ids, s.Failures)
 }
 
-// packFailures leaves each failure's component and cause in the log.
-func packFailures(p *blob.Packer, failures []byte) (packed []byte) {
+// packFailures leaves each failure's component, cause and call in the log.
+func packFailures(p *blob.Packer, failures []byte, program *graph.Graph) (packed []byte) {
 	for text := range wire.Each(failures) {
 		text = finish(text)
 		if _, _, head := Blame(text); p.Large(len(text) - head) {
 			ref := p.Whole(text[head:])
-			ref.Head = text[:head]
+			ref.Head = appendCall(text[:head:head], text, program)
 			packed = ref.AppendField(packed)
 		} else {
 			packed = wire.AppendBytes(packed, text)
@@ -84,12 +85,12 @@ func (c *Command) Bulk() (bytes int) {
 	return bytes
 }
 
-// Pack names an effect's large outcomes, or a program. It changes nothing that the command points to.
-func (c *Command) Pack(p *blob.Packer) {
+// Pack names an effect's large outcomes, or a program, as a Step's does. It changes nothing that the command points to.
+func (c *Command) Pack(p *blob.Packer, program *graph.Graph) {
 	if c.Ack != nil {
 		ack := *c.Ack
 		results, failures := ack.Outcomes()
-		ack.Results, ack.Failures, ack.PackedResults, ack.PackedFailures = nil, nil, p.Values(results, true), packFailures(p, failures)
+		ack.Results, ack.Failures, ack.PackedResults, ack.PackedFailures = nil, nil, p.Values(results, true), packFailures(p, failures, program)
 		c.Ack = &ack
 	}
 	if c.Deploy != nil && c.Deploy.Program != nil {

@@ -23,7 +23,7 @@ func TestFoldedKeysComeBackAsTheyWere(t *testing.T) {
 		}
 		step := Step{Emissions: []Emission{{Count: 1}}, Parts: []Part{{}, {Component: 1, StateWrites: writes, TimerWrites: writes, Owed: true}}}
 		whole := len(step.Append(nil))
-		step.Pack(&blob.Packer{PieceBytes: 8})
+		step.Pack(&blob.Packer{PieceBytes: 8}, nil)
 		var read Step
 		if record := step.Append(nil); !read.Read(record) || len(record) >= whole {
 			t.Fatalf("a record of %d bytes became one of %d, or cannot be read", whole, len(record))

@@ -19,7 +19,7 @@ func (w *world) packed(from int) (largest int, names []blob.ID) {
 	for _, p := range w.log[from:] {
 		packer := &blob.Packer{PieceBytes: w.config.LargeBytes / blob.LargePieces}
 		if step := new(record.Step); step.Read(p.record) {
-			step.Pack(packer)
+			step.Pack(packer, nil)
 			largest = max(largest, len(step.Append(nil)))
 		}
 		for _, b := range packer.Blobs {

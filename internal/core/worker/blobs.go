@@ -129,13 +129,13 @@ func (w *Worker) takeFetched(in *wire.Reader) {
 
 // ship names the large parts of a step off the loop, and sends such steps in order.
 func (w *Worker) ship(rec []byte) {
-	s, from := &shipment{}, w.runner
+	s, from, program := &shipment{}, w.runner, w.member.ProgramToPack()
 	packer := &blob.Packer{PieceBytes: w.member.Tuning.PieceBytes}
 	w.shipments = append(w.shipments, s)
 	w.member.Env.Go(func() {
 		var step record.Step
 		step.Read(rec)
-		step.Pack(packer)
+		step.Pack(packer, program)
 		rec = step.Append(nil)
 	}, func() {
 		if w.runner != from {

@@ -4,7 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
+	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -13,7 +15,7 @@ import (
 )
 
 // A failed value's text cannot tell its own call's id, in an inner record, from one that it only quotes. The program can,
-// where it has plainly copied the input's field there. See journal/bugs/call-told-of-anothers-failure.md.
+// where it has made that field from the input's alone. See journal/bugs/call-told-of-anothers-failure.md.
 
 const innerCallsSince version.Number = 7
 
@@ -30,8 +32,25 @@ var carriers = map[string]carrier{
 	"delay": {passes: true}, "debounce": {passes: true}, "rate_limit": {passes: true}, "during": {passes: true},
 }
 
-// idPlaces says where a value is sure to have its call's id: nowhere if it is nil, as a whole if it is empty, and otherwise within these fields.
-type idPlaces map[string]idPlaces
+// idPlaces says what is sure of the ids in a value. The zero value knows nothing.
+type idPlaces struct {
+	whole  holding
+	fields map[string]idPlaces
+}
+
+type holding int
+
+const (
+	// noID is what the program has made from constants, and madeFromID what it has made from those and the ownID of the value's call.
+	// None of them can be the id of another call.
+	noID holding = iota + 1
+	madeFromID
+	ownID
+)
+
+func recordWith(field string, inner idPlaces) idPlaces {
+	return idPlaces{fields: map[string]idPlaces{field: inner}}
+}
 
 // noteInnerCalls sets each component's CallIn.
 func noteInnerCalls(ordered []*declaration, shapes []shape.Component) {
@@ -48,12 +67,16 @@ func noteInnerCalls(ordered []*declaration, shapes []shape.Component) {
 				taken = taken.and(emitted[link.Component])
 			}
 		}
-		if path := taken.pathToCall(); len(path) > 1 {
+		path := taken.pathTo(ownID)
+		if path == nil {
+			path = taken.pathTo(madeFromID)
+		}
+		if len(path) > 1 {
 			component.CallIn = path[:len(path)-1]
 		}
 		if component.Edge == shape.Input && len(component.From) == 0 && record.CarriesCall(component.Inbox) {
-			emitted[c] = idPlaces{record.CallField: {}}
-		} else if taken != nil {
+			emitted[c] = recordWith(record.CallField, idPlaces{whole: ownID})
+		} else if !first {
 			emitted[c] = taken.through(d)
 		}
 	}
@@ -66,68 +89,112 @@ func (p idPlaces) through(d *declaration) idPlaces {
 	}
 	kind := carriers[d.Kind]
 	if attribute := d.block.Body.Attributes[kind.attribute]; attribute != nil {
-		return idPlaces{kind.variable: p}.in(attribute.Expr)
+		return recordWith(kind.variable, p).in(attribute.Expr)
 	} else if kind.passes {
 		return p
 	}
-	return nil
+	return idPlaces{}
 }
 
 // in returns the places in the result of an expression, whose variables are the fields of p.
-func (p idPlaces) in(e hclsyntax.Expression) (result idPlaces) {
+func (p idPlaces) in(e hclsyntax.Expression) idPlaces {
 	switch e := e.(type) {
 	case *hclsyntax.ParenthesesExpr:
 		return p.in(e.Expression)
 	case *hclsyntax.ConditionalExpr:
 		return p.in(e.TrueResult).and(p.in(e.FalseResult))
-	case *hclsyntax.ObjectConsExpr:
-		for _, item := range e.Items {
-			name, isPlain := expr.KeyName(item.KeyExpr)
-			if !isPlain { // It may take the place of another.
-				return nil
-			}
-			result = result.with(name, p.in(item.ValueExpr))
-		}
 	case *hclsyntax.ScopeTraversalExpr:
-		if path := dotted(e); path != nil {
-			result = p
-			for _, name := range path {
-				result = result[name]
-			}
+		return p.at(e.Traversal)
+	case *hclsyntax.RelativeTraversalExpr:
+		return p.in(e.Source).at(e.Traversal)
+	case *hclsyntax.ObjectConsExpr:
+		return p.over(idPlaces{}, e)
+	case *hclsyntax.FunctionCallExpr:
+		if e.Name == "merge" {
+			return p.merged(e.Args)
+		}
+	}
+	made := idPlaces{whole: noID}
+	for _, variable := range e.Variables() {
+		part := p.at(variable).whole
+		if part == 0 {
+			return idPlaces{}
+		}
+		made.whole = max(made.whole, min(part, madeFromID))
+	}
+	return made
+}
+
+// over returns the places in a record once a literal's fields have replaced its own.
+func (p idPlaces) over(under idPlaces, literal *hclsyntax.ObjectConsExpr) idPlaces {
+	fields := map[string]idPlaces{}
+	maps.Copy(fields, under.fields)
+	for _, item := range literal.Items {
+		name, isPlain := expr.KeyName(item.KeyExpr)
+		if !isPlain { // It may take the place of another.
+			return idPlaces{}
+		}
+		fields[name] = p.in(item.ValueExpr)
+	}
+	return idPlaces{fields: fields}
+}
+
+func (p idPlaces) merged(records []hclsyntax.Expression) (result idPlaces) {
+	for _, e := range records {
+		if literal, ok := e.(*hclsyntax.ObjectConsExpr); ok {
+			result = p.over(result, literal)
+		} else { // It may have any field.
+			result = idPlaces{fields: p.in(e).fields}
 		}
 	}
 	return result
 }
 
-func (p idPlaces) with(field string, inner idPlaces) idPlaces {
-	if inner != nil && p == nil {
-		return idPlaces{field: inner}
-	} else if inner != nil {
-		p[field] = inner
+// at returns the places in a part of the value.
+func (p idPlaces) at(path hcl.Traversal) idPlaces {
+	for _, step := range path {
+		if p.whole != 0 {
+			break
+		}
+		switch step := step.(type) {
+		case hcl.TraverseRoot:
+			p = p.fields[step.Name]
+		case hcl.TraverseAttr:
+			p = p.fields[step.Name]
+		case hcl.TraverseIndex:
+			if step.Key.Type() != cty.String || step.Key.IsNull() {
+				return idPlaces{}
+			}
+			p = p.fields[step.Key.AsString()]
+		default:
+			return idPlaces{}
+		}
 	}
 	return p
 }
 
-// and returns the places that two values of one type share.
-func (p idPlaces) and(other idPlaces) (both idPlaces) {
-	if len(p) == 0 && p != nil {
+// and returns what is sure of a value that may be either of two.
+func (p idPlaces) and(other idPlaces) idPlaces {
+	switch {
+	case p.whole == noID:
 		return other
+	case other.whole == noID:
+		return p
 	}
-	for field, inner := range p {
-		if other[field] != nil {
-			both = both.with(field, inner.and(other[field]))
-		}
+	both := idPlaces{whole: min(p.whole, other.whole), fields: map[string]idPlaces{}}
+	for field, inner := range p.fields {
+		both.fields[field] = inner.and(other.fields[field])
 	}
 	return both
 }
 
-// pathToCall returns the first path of fields that ends at the id, in a field of its name.
-func (p idPlaces) pathToCall() []string {
-	if id := p[record.CallField]; id != nil && len(id) == 0 {
+// pathTo returns the first path of fields that ends at such an id, in a field of its name.
+func (p idPlaces) pathTo(id holding) []string {
+	if p.fields[record.CallField].whole == id {
 		return []string{record.CallField}
 	}
-	for _, field := range slices.Sorted(maps.Keys(p)) {
-		if rest := p[field].pathToCall(); rest != nil {
+	for _, field := range slices.Sorted(maps.Keys(p.fields)) {
+		if rest := p.fields[field].pathTo(id); rest != nil {
 			return append([]string{field}, rest...)
 		}
 	}

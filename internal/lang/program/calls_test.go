@@ -22,14 +22,21 @@ func TestAProgramSaysWhichInnerRecordHasACallsOwnID(t *testing.T) {
 		to(`{ about = { call = "${value.call}${value.quoted}" } }`):                "",
 		to("open ? { order = value } : { order = value }"):                         "order",
 		to("{ about = { call = open ? value.call : value.quoted } }"):              "",
+		to(`{ order = { call = lower(value["call"]) } }`):                          "order",
+		to(`{ about = { call = lower(value["quoted"]) } }`):                        "",
+		to(`{ about = { call = "none" }, order = value }`):                         "order",
+		to(`{ about = { call = "of ${value.call}" }, order = value }`):             "order",
+		to(`{ order = merge(value, { seats = 1 }) }`):                              "order",
+		to(`{ about = merge(value, { call = value.quoted }) }`):                    "",
 
-		whole + `gate "g" {; from = whole; by = open;}; delay "it" {; from = g; for = "1s";};`:                       "order",
-		whole + `fold "it" {; from = whole; start = 0; next = state + 1; emit = { job = value, n = state };};`:       "job.order",
-		whole + `fold "it" {; from = whole; start = value; next = state;};`:                                          "",
-		whole + `request "it" {; from = whole; url = "http://a"; emit = { job = request.order, text = value };};`:    "job",
-		whole + `merge "it" { from = [whole, wrapped] };`:                                                            "",
-		whole + `map "again" {; from = in; to = { order = value };}; merge "it" { from = [whole, again] };`:          "order",
-		whole + `map "it" {; from = whole; to = { order = { call = value.order.quoted, id = value.order.call } };};`: "",
+		whole + `map "other" {; from = wrapped; to = { order = { call = "", quoted = value.order.call } };}; merge "it" { from = [other, whole] };`: "order",
+		whole + `gate "g" {; from = whole; by = open;}; delay "it" {; from = g; for = "1s";};`:                                                      "order",
+		whole + `fold "it" {; from = whole; start = 0; next = state + 1; emit = { job = value, n = state };};`:                                      "job.order",
+		whole + `fold "it" {; from = whole; start = value; next = state;};`:                                                                         "",
+		whole + `request "it" {; from = whole; url = "http://a"; emit = { job = request.order, text = value };};`:                                   "job",
+		whole + `merge "it" { from = [whole, wrapped] };`:                                                                                           "",
+		whole + `map "again" {; from = in; to = { order = value };}; merge "it" { from = [whole, again] };`:                                         "order",
+		whole + `map "it" {; from = whole; to = { order = { call = value.order.quoted, id = value.order.call } };};`:                                "",
 	} {
 		for language, want := range map[version.Number]string{6: "", 7: want} {
 			p, err := compileWithDoors(language, inputs+source+`map "last" {; from = it; to = 1;}`)
