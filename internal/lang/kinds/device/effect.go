@@ -80,6 +80,14 @@ func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	return e
 }
 
+// ExpiresAt is when an action that has just begun expires, by this host's clock. It is zero if that is never.
+func (e *Effect[O]) ExpiresAt(action component.Action) time.Time {
+	if e.expiry == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(e.expiry - action.Now.Sub(action.Handed))
+}
+
 // OutageNotice is the actor's, if it has one.
 func (e *Effect[O]) OutageNotice() *component.OutageNotice {
 	if teller, ok := e.Actor.(component.OutageTeller); ok {

@@ -33,6 +33,8 @@ type fileWriter struct {
 	// sheet is set for a file that a spreadsheet would open.
 	sheet bool
 	line  device.Content
+	// expiresAt is the effect's.
+	expiresAt func(component.Action) time.Time
 	// wasSpecial is set once the name has stood for a device or a pipe.
 	wasSpecial atomic.Bool
 }
@@ -51,6 +53,7 @@ func Build(b component.Builder) component.Processor {
 	}
 	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe}
 	e.Address, e.Borrows = []any{fmt.Sprint(e.Frame, w.stamped)}, device.FrameOf(fmt.Sprint(w.replace))
+	w.expiresAt = e.ExpiresAt
 	e.Prepare = func(at device.Moment, v component.Value) (entry, error) {
 		text, err := w.line.Render(at, v)
 		return entry{Line: text}, err
@@ -122,12 +125,12 @@ func (w *fileWriter) Perform(_ context.Context, site component.Site, action comp
 	if err != nil {
 		return nil, component.NotDone(err)
 	}
-	err = w.save(site, path, line, action.Lease)
+	err = w.save(site, path, line, action.Lease, w.expiresAt(action))
 	noteIfFull(path, len(line), err)
 	return nil, err
 }
 
-func (w *fileWriter) save(site component.Site, path, line string, lease func() error) error {
+func (w *fileWriter) save(site component.Site, path, line string, lease func() error, expires time.Time) error {
 	if _, err := w.examine(path); errors.Is(err, errUnplugged) {
 		return component.NotDone(err)
 	}
@@ -141,8 +144,7 @@ func (w *fileWriter) save(site component.Site, path, line string, lease func() e
 		return component.NotDone(err)
 	}
 	defer file.Close()
-	_ = file.SetWriteDeadline(time.Now().Add(device.DefaultTimeout)) // only pipes and devices can have one
-	if n, err := w.write(file, line, lease); err != nil {
+	if n, err := w.write(file, line, lease, expires); err != nil {
 		switch {
 		case n > 0:
 			return err
@@ -160,7 +162,7 @@ func (w *fileWriter) save(site component.Site, path, line string, lease func() e
 }
 
 // write writes a line, on a line of its own, and returns how much of it was written.
-func (w *fileWriter) write(file *os.File, line string, lease func() error) (int, error) {
+func (w *fileWriter) write(file *os.File, line string, lease func() error, expires time.Time) (int, error) {
 	// Another component's line is not torn just because it is being written. Whoever holds the
 	// lock for longer than a write takes is something else, and is not waited for.
 	lock := func(how int) error { return device.Control(file, func(fd int) error { return unix.Flock(fd, how) }) }
@@ -170,6 +172,10 @@ func (w *fileWriter) write(file *os.File, line string, lease func() error) (int,
 	defer func() { _ = lock(unix.LOCK_UN) }()
 	if w.line.Binary {
 		defer passBytes(file)()
+	}
+	until := deadline(expires)
+	if err := awaitIdle(file, until); err != nil {
+		return 0, err
 	}
 	torn := !w.line.Binary && isTorn(file)
 	// Opening and waiting can outlast it. A file that is replaced in place is empty by now, and better filled.
@@ -184,11 +190,12 @@ func (w *fileWriter) write(file *os.File, line string, lease func() error) (int,
 	if err := finishStump(file); err != nil {
 		return 0, err
 	}
+	_ = file.SetWriteDeadline(until) // only pipes and devices can have one
 	n, err := file.WriteString(line)
 	if err != nil && n > 0 && takeBack(file, int64(n)) {
 		n = 0
 	} else if err != nil && n > 0 {
-		noteStump(file, line[n:])
+		noteStump(file, line[n:], expires)
 	}
 	return n, err
 }

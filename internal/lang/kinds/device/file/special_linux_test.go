@@ -2,6 +2,7 @@ package file_test
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/file"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -53,16 +55,49 @@ func requireLines(t *testing.T, from *bufio.Reader, lines ...string) {
 }
 
 func TestALineThatAPortTookInPartIsNotFinishedAfterItsExpiry(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "became a whole line after its expiry") {
-		return
-	}
+	t.Parallel()
 	port, long := testkit.NewPort(t), strings.Repeat("x", 200_000)
-	r := rig.New(t, `file "it" { ; from = in ; path = %q ; line = value ; expiry = "5s" ; }`, port.Path)
-	if err := r.Act(long); err == nil { // That takes 10 s.
+	r := rig.New(t, `file "it" { ; from = in ; path = "lock" ; line = value ; expiry = "500ms" ; }`)
+	name := filepath.Join(r.Folder, "lock")
+	must(t, os.Symlink(port.Path, name))
+	if err := r.Act(long); err == nil {
 		t.Fatal("a port that nobody reads took all")
 	}
-	go func() { _ = r.Act("STATUS") }()
-	if line, _ := bufio.NewReader(port).ReadString('\n'); strings.TrimSpace(line) == long {
-		t.Error("the command became a whole line after its expiry")
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(port).ReadString('\n')
+		lines <- line
+	}()
+	rig.Mentions(t, r.Expect("STATUS", "not done"), "part of a line that has since expired")
+	must(t, os.WriteFile(port.Path, []byte("end\n"), 0))
+	if line := strings.TrimSpace(<-lines); len(line) >= len(long) || strings.Trim(line, "x") != "end" {
+		t.Errorf("after the command's expiry, the device got a line of %d bytes that ends in %q", len(line), line[max(0, len(line)-10):])
+	}
+	plugged := testkit.NewPort(t)
+	must(t, errors.Join(os.Remove(name), os.Symlink(plugged.Path, name)))
+	must(t, r.CarryOut())
+	requireLines(t, bufio.NewReader(plugged), "STATUS")
+}
+
+func TestNoLineIsBegunBehindOneThatAPortHasYetToSend(t *testing.T) {
+	port := testkit.NewPort(t)
+	r := rig.New(t, `file "it" { ; from = in ; path = %q ; line = value ; expiry = "100ms" ; }`, port.Path)
+	undo := file.PlayPortsThatStickAfter(0)
+	rig.Mentions(t, r.Expect("UNLOCK", "not done"), "has yet to send")
+	undo()
+	r = rig.New(t, `file "it" { ; from = in ; path = %q ; line = value ; }`, port.Path)
+	must(t, r.Act("LOCK"))
+	requireLines(t, bufio.NewReader(port), "LOCK")
+}
+
+func TestALineThatAStuckPortsBufferHoldsPastItsExpiryIsNotDone(t *testing.T) {
+	const late = "it counts as done, though it is still in the buffer"
+	if known.Bug(t, late) {
+		return
+	}
+	r := rig.New(t, `file "it" { ; from = in ; path = %q ; line = value ; expiry = "100ms" ; }`, testkit.NewPort(t).Path)
+	defer file.PlayPortsThatStickAfter(1)()
+	if r.Act("UNLOCK") == nil {
+		t.Error(late)
 	}
 }

@@ -1,6 +1,7 @@
 package sensor
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,17 @@ import (
 type Lapses struct {
 	Overruns atomic.Uint32
 	Asleep   atomic.Int64
+	// Uncounted has a pseudo-terminal pass for an adapter that counts no overruns.
+	Uncounted bool
+	// While Held is locked, a reader stops after its read. Waiting is then its descriptor.
+	Held    sync.Mutex
+	Waiting atomic.Int64
+}
+
+// Unread counts the bytes in that reader's buffer.
+func (l *Lapses) Unread() int {
+	bytes, _ := unix.IoctlGetInt(int(l.Waiting.Load()), unix.TIOCINQ)
+	return bytes
 }
 
 var played atomic.Pointer[Lapses]
@@ -21,6 +33,11 @@ func init() {
 		found := kernels(fd)
 		if more := played.Load(); more != nil {
 			found.overruns, found.asleep = found.overruns+more.Overruns.Load(), found.asleep+time.Duration(more.Asleep.Load())
+			if found.uncounted = more.Uncounted; !more.Held.TryLock() {
+				more.Waiting.Store(int64(fd))
+				more.Held.Lock()
+			}
+			more.Held.Unlock()
 		}
 		return found
 	}

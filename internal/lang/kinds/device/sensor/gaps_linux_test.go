@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/sensor"
 )
@@ -32,18 +32,7 @@ func TestLinesThatMeetAcrossAGapAreNoReading(t *testing.T) {
 				t.Fatalf("the sensor gave %q", r.Emitted)
 			}
 			// The reader may still be emptying the buffer, so the device goes on until it is heard.
-			done := make(chan struct{})
-			defer close(done)
-			go func() {
-				for tick := time.Tick(time.Millisecond); ; {
-					select {
-					case <-tick:
-						_, _ = port.WriteString("2305\n")
-					case <-done:
-						return
-					}
-				}
-			}()
+			defer repeat(port, "2305\n")()
 			s.Save(1)
 			rig.Equal(t, r.Emitted[2:3], "2305")
 		})
@@ -52,20 +41,41 @@ func TestLinesThatMeetAcrossAGapAreNoReading(t *testing.T) {
 
 // A pseudo-terminal plays such a driver. Its buffer is full when the sensor gets to it, and the device's next bytes are lost.
 func TestAPortThatCountsNoOverrunsGivesNoJoinedLine(t *testing.T) {
-	if known.Bug(t, "a reading that the device never sent") {
-		return
-	}
+	lapses := sensor.Lapses{Uncounted: true}
+	defer sensor.PlayLapses(&lapses)()
 	r := rig.New(t, `sensor "it" { ; file = "port" ; type = int ; }`)
 	port := plug(r)
 	port.Send("\n2301\n")
 	s := r.Start()
 	s.Save(1)
-	port.Send(strings.Repeat("2302\n", 819) + "2" + "2304\n2305\n")
+	lapses.Held.Lock()
+	port.Send("2302\n")
+	r.Eventually("the reader's stop", func() bool { return lapses.Waiting.Load() > 0 })
+	port.Send(strings.Repeat("2302\n", 819) + "2" + "2304\n")
+	r.Eventually("a full buffer", func() bool { return lapses.Unread() >= 4095 })
+	lapses.Held.Unlock()
+	defer repeat(port, "2305\n")()
 	r.Eventually("the last line", func() bool {
 		s.Save(1)
 		return r.Emitted[len(r.Emitted)-1] == "2305"
 	})
-	if slices.Contains(r.Emitted, "22304") {
-		t.Error("22304 is a reading that the device never sent")
+	if slices.Contains(r.Emitted, "22304") || !slices.Contains(r.Emitted, "error") {
+		t.Errorf("the sensor gave %q", slices.Compact(r.Emitted))
 	}
+}
+
+// repeat has a device send a line until stop is called.
+func repeat(port *testkit.Port, line string) (stop func()) {
+	done := make(chan struct{})
+	go func() {
+		for tick := time.Tick(time.Millisecond); ; {
+			select {
+			case <-tick:
+				_, _ = port.WriteString(line)
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() { close(done) }
 }

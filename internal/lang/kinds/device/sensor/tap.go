@@ -267,7 +267,7 @@ func (t *tap) read(others *rivals) error {
 				n, err = unix.Read(int(fd), data)
 				return n > 0
 			})
-			drop, found := missed.after(lapsesOf(fd), errors.Is(err, unix.EAGAIN))
+			drop, found := missed.after(lapsesOf(fd), n, errors.Is(err, unix.EAGAIN))
 			if found {
 				t.deliver(failedReading(errGap))
 			}
