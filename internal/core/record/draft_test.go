@@ -15,7 +15,9 @@ func TestADraftedFailureIsPackedLikeAnyOther(t *testing.T) {
 	} {
 		drafts, written = f.AppendDraft(drafts), f.Append(written)
 	}
-	pack := func(failures []byte) []byte { return packFailures(&blob.Packer{PieceBytes: blob.PieceBytes}, failures, nil) }
+	pack := func(failures []byte) []byte {
+		return packFailures(&blob.Packer{PieceBytes: blob.PieceBytes}, failures, nil)
+	}
 	if got, want := pack(drafts), pack(written); !bytes.Equal(got, want) {
 		t.Errorf("got %.200q, want %.200q", got, want)
 	}
