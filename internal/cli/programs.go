@@ -134,6 +134,8 @@ func withDiscardHint(err error) error {
 type deployFlags struct {
 	discard     []string
 	dryRun, yes bool
+	// owner, unless nil, answers in place of the terminal.
+	owner func(question string) bool
 }
 
 func (f *deployFlags) add(cmd *cobra.Command) {
@@ -185,14 +187,28 @@ func (a *app) deployTo(ctx context.Context, c deployer, request api.DeployReques
 			return err
 		}
 	}
-	unconfirmed := slices.DeleteFunc(preview.Discarding(), func(name string) bool { return slices.Contains(request.Discard, name) })
-	if len(unconfirmed) > 0 && !yes && !confirm(ctx, "Discard the saved data of "+list(unconfirmed)+"?") {
-		if a.json {
-			_ = show() // The refusal matters more.
+	seen := shownDiscards{}
+	for {
+		unconfirmed := slices.DeleteFunc(seen.add(preview).Discarding(), func(name string) bool { return slices.Contains(asked.discard, name) })
+		if len(unconfirmed) > 0 && !yes && !asked.confirms(ctx, "Discard the saved data of "+list(unconfirmed)+"?") {
+			if a.json {
+				_ = show() // The refusal matters more.
+			}
+			return fmt.Errorf("nothing was deployed, because saved data would be discarded; confirm with --discard %s, or --yes", strings.Join(unconfirmed, ","))
 		}
-		return fmt.Errorf("nothing was deployed, because saved data would be discarded; confirm with --discard %s, or --yes", strings.Join(unconfirmed, ","))
+		if request.Discard = slices.Concat(request.Discard, unconfirmed); len(unconfirmed) == 0 || yes {
+			break
+		}
+		// A name confirms all that its component would lose, and more may have come while the owner thought.
+		if preview, err = attempt(true); err != nil {
+			return err
+		}
+		if len(seen.lacks(preview).Changes) > 0 && !a.json {
+			if err := show(); err != nil {
+				return err
+			}
+		}
 	}
-	request.Discard = append(request.Discard, unconfirmed...)
 	deployment, err := attempt(false)
 	if yes && isUnconfirmed(err) {
 		// Values have come since the preview. To confirm those beforehand would have kept the deploy from waiting for them.
@@ -205,7 +221,10 @@ func (a *app) deployTo(ctx context.Context, c deployer, request api.DeployReques
 	if err != nil {
 		return withDiscardHint(err)
 	}
-	return a.say(deployment, "Deployed %s.", request.Filename)
+	return a.print(deployment, func(p *page) {
+		showDeployment(p, seen.lacks(deployment))
+		p.line("Deployed %s.", request.Filename)
+	})
 }
 
 func showDeployment(p *page, deployment *api.Deployment) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -36,5 +37,27 @@ func TestYesStillLetsTheOldProgramFinish(t *testing.T) {
 	var body busyBody
 	if err := new(app).deployTo(t.Context(), &body, api.DeployRequest{}, deployFlags{yes: true}); err != nil || len(body.confirmed) > 0 {
 		t.Errorf("the deploy would not have waited for %q: %v", body.confirmed, err)
+	}
+}
+
+// fillingBody gets values on a connection that goes, from one of its requests on.
+type fillingBody struct{ requests, from int }
+
+func (b *fillingBody) Deploy(_ context.Context, request api.DeployRequest) (*api.Deployment, error) {
+	total := record.Change{Component: "total", Action: "edited", Discards: []string{fmt.Sprint("its state, ", b.requests)}}
+	if b.requests++; b.requests >= b.from {
+		total.Discards = append(total.Discards, fmt.Sprint(b.requests, " values queued from old"))
+	}
+	return &api.Deployment{Changes: []record.Change{total}, Deployed: !request.DryRun}, nil
+}
+
+// See journal/bugs/answer-confirms-more-than-was-asked.md.
+func TestAnAnswerConfirmsOnlyWhatItsQuestionShowed(t *testing.T) {
+	for from, want := range map[int]int{1: 1, 2: 2, 9: 1} {
+		questions := 0
+		asked := deployFlags{owner: func(string) bool { questions++; return questions == 1 }}
+		if err := new(app).deployTo(t.Context(), &fillingBody{from: from}, api.DeployRequest{}, asked); questions != want || (err == nil) != (want == 1) {
+			t.Errorf("with values from request %d on, it asked %d times and gave %v", from, questions, err)
+		}
 	}
 }
