@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -82,6 +83,7 @@ func (link *streamServer) tellHeld(again bool) {
 	if l.running == 0 || link.epoch != l.running {
 		return
 	}
+	invariant.Check(l.storage.AreOf(l.speculative.View.Plan.Program), "a runner hears of pauses by the positions of its own program")
 	if !again && slices.Equal(link.held, l.storage.Held) {
 		return
 	}

@@ -27,6 +27,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 		return
 	}
 	l.running, l.startedAt = plan.Epoch, l.saved.View.Version
+	l.storage.Follow(l.saved.Graph)
 	began := l.saved.Time
 	if l.saved.View.Plan.Epoch != plan.Epoch {
 		began = l.speculative.Time

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -22,6 +23,31 @@ type Pauses struct {
 	progress uint64
 	// flooding lists those that wait for room in the error stream.
 	flooding []int
+	// numbered is the program whose positions those lists have.
+	numbered *graph.Graph
+}
+
+// Follow gives the lists their positions in a program that was deployed since the last decision. One that has a new name waits for the next.
+func (p *Pauses) Follow(g *graph.Graph) {
+	if p.numbered == g {
+		return
+	}
+	renumber := func(old []int) (list []int) {
+		for _, c := range old {
+			if heir, kept := g.Index(p.numbered.Components[c].Name); kept {
+				list = append(list, heir)
+			}
+		}
+		slices.Sort(list)
+		return list
+	}
+	p.Held, p.Lasting, p.flooding = renumber(p.Held), renumber(p.Lasting), renumber(p.flooding)
+	p.numbered = g
+}
+
+// AreOf reports whether the lists have the positions of this program.
+func (p *Pauses) AreOf(program ident.Hash) bool {
+	return len(p.Held) == 0 || p.numbered.Hash == program
 }
 
 // hold pauses these components. It reports whether what waits for them may have changed.
@@ -33,6 +59,7 @@ func (r review) hold(reasons map[int]string, lasting []int) (moved bool) {
 	}
 	moved = progress != r.progress || !slices.Equal(lasting, r.Lasting)
 	r.Held, r.Paused, r.Lasting, r.progress = slices.Sorted(maps.Keys(reasons)), paused, lasting, progress
+	r.numbered = r.saved.Graph
 	return moved
 }
 
