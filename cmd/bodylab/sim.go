@@ -42,7 +42,7 @@ func simCommand() *cobra.Command {
 		switch first, last, err = parseSeeds(seeds); {
 		case err != nil:
 			return err
-		case story != "" && story != sim.OrderStory && story != sim.SharedStory && story != sim.PausedStory && story != sim.RestoreStory && !slices.Contains(sim.Stories(), story):
+		case story != "" && story != sim.OrderStory && story != sim.SharedStory && story != sim.PausedStory && story != sim.EditStory && story != sim.RestoreStory && !slices.Contains(sim.Stories(), story):
 			return fmt.Errorf("--story must be one of %v, not %q", sim.Stories(), story)
 		case trace && first != last:
 			return errors.New("--trace needs one seed, as in --seeds 42")
@@ -77,7 +77,7 @@ func simCommand() *cobra.Command {
 	})
 	flags := cmd.Flags()
 	flags.StringVar(&seeds, "seeds", seeds, "one seed, or a range FIRST-LAST")
-	flags.StringVar(&story, "story", "", "one of "+strings.Join(append(sim.Stories(), sim.OrderStory, sim.SharedStory, sim.PausedStory, sim.RestoreStory), ", ")+" (default: each seed chooses)")
+	flags.StringVar(&story, "story", "", "one of "+strings.Join(append(sim.Stories(), sim.OrderStory, sim.SharedStory, sim.PausedStory, sim.EditStory, sim.RestoreStory), ", ")+" (default: each seed chooses)")
 	flags.BoolVar(&mqtt, "mqtt", false, "also judge a home's MQTT clients and a program on the Body's broker")
 	flags.BoolVar(&trace, "trace", false, "print what happens in one seed's run")
 	flags.DurationVar(&slow, "slow", 0, "also list the seeds that pass with a longer recovery than this")

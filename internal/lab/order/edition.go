@@ -51,6 +51,8 @@ type Edition struct {
 type lineage struct {
 	kinds   *component.Registry
 	palette []string
+	// edits has some of all the sorts, so that one run repeats them often enough to combine them.
+	edits []edit
 	// waits is set if the palette has timers.
 	waits bool
 	// serial makes each name and edit a new one.
@@ -74,14 +76,19 @@ func DrawEdition(random *rand.Rand, kinds *component.Registry) (*Edition, error)
 		return slices.Contains(liveBlocks, text) || strings.Contains(text, "steps") || strings.Contains(text, "excess")
 	})
 	e.waits = slices.ContainsFunc(e.palette, func(text string) bool { return strings.Contains(text, "WAIT") })
-	if random.IntN(3) == 0 {
-		e.palette = slices.Concat(e.palette, outsideBlocks, outsideBlocks, outsideBlocks)
+	for _, i := range random.Perm(len(edits))[:pick(random, 3, 6, 12, len(edits))] {
+		e.edits = append(e.edits, edits[i])
 	}
+	e.edits = append(e.edits, edits[0])
 	for range 1 + random.IntN(3) {
 		e.Inputs = append(e.Inputs, e.insert(len(e.blocks), "in", `input "NAME" { type = int }`))
 	}
 	for range 1 + random.IntN(4) {
 		e.insert(len(e.blocks), "m", pick(random, e.palette...))
+	}
+	if random.IntN(3) == 0 {
+		e.palette = slices.Concat(e.palette, outsideBlocks, outsideBlocks)
+		e.branch(pick(random, outsideBlocks...))
 	}
 	for range 1 + random.IntN(2) {
 		e.Outputs = append(e.Outputs, e.insert(len(e.blocks), "out", `output "NAME" { from = [SOME] }`))
@@ -147,17 +154,23 @@ func (e *Edition) named(text string) string {
 
 func (e *Edition) String() string { return e.named(e.Program.String()) }
 
-// Edited returns an edition that differs from this one by a few edits, and that check accepts.
-func (e *Edition) Edited() *Edition {
+// Edited returns an edition that differs from this one by a few edits, and that check accepts. Many of its new blocks need what is absent.
+func (e *Edition) Edited(absent []string) *Edition {
 	for {
 		next := &Edition{Program: new(*e.Program), prefixes: maps.Clone(e.prefixes), formers: maps.Clone(e.formers), lineage: e.lineage}
-		next.blocks = nil
+		next.blocks, next.Inputs = nil, slices.Clone(e.Inputs)
 		for _, b := range e.blocks {
 			next.blocks = append(next.blocks, new(*b))
 		}
 		for wanted := pick(e.random, 1, 1, 1, 2, 3); len(next.Edits) < wanted; {
-			if edit := pick(e.random, edits...); edit.make(next, e.random.IntN(len(next.blocks))) {
+			edit := pick(e.random, e.edits...)
+			if slices.ContainsFunc(e.random.Perm(len(next.blocks)), func(at int) bool { return edit.make(next, at) }) {
 				next.Edits = append(next.Edits, edit.name)
+			}
+		}
+		for _, b := range next.blocks {
+			if len(absent) > 0 && !slices.ContainsFunc(e.blocks, func(old *block) bool { return old.name == b.name }) && e.random.IntN(3) == 0 {
+				b.need = pick(e.random, absent...)
 			}
 		}
 		for name, is := range next.prefixes {
@@ -171,14 +184,18 @@ func (e *Edition) Edited() *Edition {
 	}
 }
 
-// edits each try to change the block at a position, or to put something before it.
-var edits = []struct {
+// edit tries to change the block at a position, or to put something before it.
+type edit struct {
 	name string
 	make func(e *Edition, at int) bool
-}{
+}
+
+// edits begins with one that is always possible.
+var edits = []edit{
 	{"rename", (*Edition).rename},
 	{"rename", (*Edition).rename},
-	{"add a branch", (*Edition).addBranch},
+	{"add a branch", func(e *Edition, _ int) bool { e.branch(pick(e.random, e.palette...)); return true }},
+	{"add an input", (*Edition).addInput},
 	{"add an effect", (*Edition).addEffect},
 	{"put between", (*Edition).putBetween},
 	{"remove", (*Edition).remove},
@@ -238,9 +255,17 @@ func (e *Edition) addEffect(int) bool {
 	return true
 }
 
-func (e *Edition) addBranch(int) bool {
-	name := e.insert(len(e.blocks), "m", pick(e.random, e.palette...))
+// branch adds blocks, and an effect behind them.
+func (e *Edition) branch(text string) {
+	name := e.insert(len(e.blocks), "m", text)
 	e.insert(len(e.blocks), "act", strings.ReplaceAll(pick(e.random, effectBlocks...), "SOME", name))
+}
+
+// addInput also has a new block judge other values by it.
+func (e *Edition) addInput(int) bool {
+	name := e.insert(0, "in", `input "NAME" { type = int }`)
+	e.Inputs = append(e.Inputs, name)
+	e.branch(strings.ReplaceAll(pick(e.random, comparingBlocks...), "ONE", name))
 	return true
 }
 

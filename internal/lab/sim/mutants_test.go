@@ -128,6 +128,16 @@ var mutants = []struct {
 	{"a stuck value keeps its turn in its input", OrderStory, []edit{{"runner/start.go", "u.last = reached //", "_ = reached //"}}},
 	{"a value is skimmed past a second reader", SharedStory, []edit{{"shape/bypass.go", " && readers[c] == 1", ""}}},
 	{"the broker waits for nothing", OrderStory, []edit{{"broker/meeting.go", "return u.at, true", "break"}}},
+
+	// Each of these is a fault of 78350ae1.
+	{"a second deploy fills slots again", EditStory, []edit{{"handover/plan.go", "(!p.Edit.Follows || ", "(true || "}, {"handover/turn.go", "change.Edit.Follows && ", "false && "}}},
+	{"a request takes the sender's headers", EditStory, []edit{{"../lang/kinds/device/effect.go", "e.Complete != nil && !isRehearsal(ctx)", "false"}}},
+	{"a deploy knows only the last maker", EditStory, []edit{{"judge/makers.go", "d.Makers, d.Remade = held, flow.Head", "_ = held"}}},
+	{"a dry run ignores retained messages", EditStory, []edit{{"preview/check.go", "noteReplays(&listed, k)", ""}}},
+	{"a dry run ignores the broker", EditStory, []edit{{"preview/preview.go", "names = append(names, emits[from]...)", "_ = from"}}},
+	{"a new reader takes earlier values", EditStory, []edit{{"preview/unfinished.go", "note(inheriting(e, k),", "note(nil,"}}},
+	{"an edit overtakes waiting values", EditStory, []edit{{"preview/check.go", "changed := overtaken(e, k)", "changed := map[int]string{}"}}},
+	{"a present value sees its effect's time", EditStory, []edit{{"runner/edit.go", "primer.Deployed = deployed", "_ = deployed"}}},
 }
 
 // mutate returns the file that has the go command build the core with these edits.
@@ -206,7 +216,7 @@ func TestMutants(t *testing.T) {
 			cores.Lock()
 			defer cores.Unlock()
 			seeds, most := *mutantSeeds, "0"
-			if slices.Contains([]string{OrderStory, SharedStory, PausedStory}, mutant.story) { // Only one program in a hundred or so meets some of these, and the first failure is enough.
+			if slices.Contains([]string{OrderStory, SharedStory, PausedStory, EditStory}, mutant.story) { // Only one program in a hundred or so meets some of these, and the first failure is enough.
 				seeds, most = 15*seeds, "1"
 			}
 			t.Log("caught by ", firstCatch(t, program, "sim", "--story", mutant.story, "--seeds", fmt.Sprint("1-", seeds), "--max-failures", most))

@@ -241,14 +241,18 @@ type orderInput struct {
 
 func (o *ordering) startClients() {
 	for _, name := range o.program.Inputs {
-		o.command(record.Command{OpenSender: &record.OpenSender{Input: name, Nonce: o.random.Uint64()}}, func(result record.Result) {
-			o.inputs = append(o.inputs, &orderInput{ordering: o, name: name, sender: *result.Sender})
-		})
+		o.openSender(name)
 	}
 	for _, name := range o.program.Outputs {
 		o.startReader(name, func(seq uint64, _ record.Chunk, v component.Value) { o.deliver(name, seq, v) })
 	}
 	o.await("the senders to open", settleLimit, func() bool { return len(o.inputs) == len(o.program.Inputs) })
+}
+
+func (o *ordering) openSender(input string) {
+	o.command(record.Command{OpenSender: &record.OpenSender{Input: input, Nonce: o.random.Uint64()}}, func(result record.Result) {
+		o.inputs = append(o.inputs, &orderInput{ordering: o, name: order.FirstName(input), sender: *result.Sender})
+	})
 }
 
 // sendSome often sends to several inputs at once, which gives them one time.
@@ -267,7 +271,7 @@ func (in *orderInput) flush() {
 	if in.busy || len(values) == 0 {
 		return
 	}
-	of := in.instance(in.name).Inbox
+	of := in.instance(in.program.Inputs[0]).Inbox // All have one type.
 	batch := record.Send{Sender: in.sender.ID, TypeTag: graph.TypeTag(of.String()), First: uint64(in.saved + 1), Count: len(values)}
 	for _, v := range values {
 		batch.Values = wire.AppendBytes(batch.Values, of.Append(nil, component.Int(v)))

@@ -28,7 +28,9 @@ type editing struct {
 	// editions has those that were deployed, the present one last.
 	editions []*order.Edition
 	deploys  []order.Deploy
-	tally    order.Tally
+	// absent has the capabilities that this round has taken away.
+	absent []string
+	tally  order.Tally
 }
 
 func (e *editing) tell() {
@@ -53,10 +55,14 @@ func (e *editing) round() {
 	for range e.random.IntN(3) {
 		e.sendAndPause()
 	}
-	absence := func() heal { return e.withdrawEverywhere(pick(&e.timeline, order.Capabilities...)) }
+	e.absent = nil
+	absence := func() heal {
+		e.absent = append(e.absent, pick(&e.timeline, order.Capabilities...))
+		return e.withdrawEverywhere(e.absent[len(e.absent)-1])
+	}
 	var heals []heal
 	for range e.random.IntN(4) {
-		heals = append(heals, pick(&e.timeline, absence, absence, absence, absence, e.fill, e.busyDevice)())
+		heals = append(heals, pick(&e.timeline, absence, absence, absence, absence, e.fill, e.busyDevice, e.busyDevice)())
 	}
 	if e.oneIn(4) {
 		heals = append(heals, pick(&e.timeline, (*world).kill, (*world).handOver, func(w *world, m *machine) heal { return w.split(m) })(e.world, e.victim()))
@@ -94,8 +100,8 @@ func (e *editing) edit() {
 	present := e.editions[len(e.editions)-1]
 	next, from := pick(&e.timeline, e.editions...), program.Deployed{Components: e.deployed.Components, Instances: e.load(e.deployed)}
 	edits := []string{"rollback"}
-	if next.Compiled.Source == present.Compiled.Source || e.oneIn(2) || len(e.editions) > 15 {
-		next = present.Edited()
+	if next.Compiled.Source == present.Compiled.Source || len(next.Inputs) < len(present.Inputs) || e.oneIn(2) || len(e.editions) > 15 {
+		next = present.Edited(e.absent)
 		edits = next.Edits
 	} else {
 		from.Since = e.askCurrent(body.Question{Lineage: ident.Sum(graph.EncodeProgram(next.Compiled))}, nil).Lineage
@@ -137,6 +143,12 @@ func (e *editing) edit() {
 		deploy.Began = cmp.Or(deploy.Began, began)
 	}
 	e.editions, e.deploys, e.deployed = append(e.editions, next), append(e.deploys, deploy), deploy.Program
+	for _, c := range e.deployed.Components {
+		if slices.Contains(next.Inputs[len(present.Inputs):], order.FirstName(c.Name)) {
+			e.openSender(c.Name)
+		}
+	}
+	e.await("the senders to open", settleLimit, func() bool { return len(e.inputs) == len(next.Inputs) })
 	e.text += fmt.Sprintf("after %q at %v:\n%s", edits, e.now, next)
 	if e.tally["deploys"]++; waited {
 		e.tally["deploys while values waited"]++
