@@ -18,7 +18,9 @@ var amount = regexp.MustCompile(`(?s)^its (saved )?state.*|^\d+ KiB of saved sta
 func (s shownDiscards) lacks(deployment *api.Deployment) *api.Deployment {
 	news := new(api.Deployment)
 	for _, change := range deployment.Changes {
-		if slices.ContainsFunc(change.Discards, func(what string) bool { return !slices.Contains(s[change.Component], amount.ReplaceAllString(what, "")) }) {
+		if slices.ContainsFunc(change.Discards, func(what string) bool {
+			return !slices.Contains(s[change.Component], amount.ReplaceAllString(what, ""))
+		}) {
 			news.Changes = append(news.Changes, change)
 		}
 	}
