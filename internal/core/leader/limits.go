@@ -83,7 +83,7 @@ func (link *streamServer) tellHeld(again bool) {
 	if l.running == 0 || link.epoch != l.running {
 		return
 	}
-	invariant.Check(l.storage.AreOf(l.speculative.View.Plan.Program), "a runner hears of pauses by the positions of its own program")
+	invariant.Check(l.storage.AreOf(&l.speculative.View.Plan), "a runner hears of pauses by the positions of its own program")
 	if !again && slices.Equal(link.held, l.storage.Held) {
 		return
 	}

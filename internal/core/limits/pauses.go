@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Pauses says which components wait for room, in the Body or in its error stream.
@@ -45,9 +45,9 @@ func (p *Pauses) Follow(g *graph.Graph) {
 	p.numbered = g
 }
 
-// AreOf reports whether the lists have the positions of this program.
-func (p *Pauses) AreOf(program ident.Hash) bool {
-	return len(p.Held) == 0 || p.numbered.Hash == program
+// AreOf reports whether the lists have the positions of a plan's program.
+func (p *Pauses) AreOf(plan *view.Plan) bool {
+	return len(p.Held) == 0 || p.numbered.Hash == plan.Program
 }
 
 // hold pauses these components. It reports whether what waits for them may have changed.
