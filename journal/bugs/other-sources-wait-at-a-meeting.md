@@ -59,12 +59,19 @@ That is not done if the input leads to a comparison, to a join that says `"wait"
 
 `TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice` was marked. Without the later turn, it and `TestAJoinThatOneSourceReachesByAllInputsWaitsForThatInput` fail.
 
+## After a deploy
+
+No value was skimmed past one from before the last deploy, whose marks might be of another program. The leader now notes in a deploy's record whether it keeps every connection and mark on the way to a meeting (`graph.SamePaths`), and only the last deploy that did not counts.
+We first put that into the deploy's `Edit`, but a record need not have one, and only the leader knows the former program's language.
+
+`TestAnotherSourceStillPassesAfterADeploy` was marked. `TestNoValuePassesItsOwnSourceAfterADeployThatUntiesIt` fails if the marks are not compared.
+
 ## What is open
 
 Each has a marked test. Nothing is lost or reordered.
 
 | The other source still waits | Why | Test |
 |---|---|---|
-| After a deploy during the outage, behind values from before it | Their marks are of the former program, so a value could pass an unmarked one of its own source. The log would have to say which deploys changed a mark. | `TestAnotherSourceStillPassesAfterADeploy` |
-| Where the meeting, or a block behind it, has timers | Passing there [gave a wrong answer](skimmed-value-is-cancelled.md). | `TestAnotherSourcePassesOnItsWayToTimers` |
+| After a deploy during the outage that changes a connection on the way to any meeting, behind values from before it | Their marks are of the former program, so a value could pass an unmarked one of its own source. | `TestAnotherSourceStillPassesAfterADeployThatChangesItsPath` |
+| Where the meeting, or a block behind it, has timers | Passing there [gave a wrong answer](skimmed-value-is-cancelled.md). If the timers went on too, they would [pass their cancel](timer-with-a-second-source-passes.md). Only a `delay`, or timers of different keys, could do without the wait. | `TestAnotherSourcePassesOnItsWayToTimers` |
 | Where the paths meet in the Body's broker, at two `mqtt_out`s of one topic | The broker takes an outbox in order, and has no second cursor. | `TestAnotherSourceDoesNotWaitBehindAMessageWhoseSiblingIsStuck` |

@@ -153,7 +153,7 @@ func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits b
 }
 
 // appendWaits encodes how far a component's timers may go, and then the values and present values of each edge.
-// If anything waits, it adds whether a wait may end, and when the program was deployed.
+// If anything waits, it adds whether a wait may end, and when a deploy last changed the paths.
 func appendWaits(dst []byte, waits stall.Waits, c int, log *ledger.Speculative) []byte {
 	g, some, mayEnd := log.Graph, false, false
 	add := func(wait stall.Wait, found bool) {
@@ -171,7 +171,7 @@ func appendWaits(dst []byte, waits stall.Waits, c int, log *ledger.Speculative) 
 		}
 	}
 	if some && g.Language >= stall.OthersSince {
-		dst = wire.AppendInt(wire.AppendBool(dst, mayEnd), log.Corrected(log.Deployed))
+		dst = wire.AppendInt(wire.AppendBool(dst, mayEnd), log.Rewired())
 	}
 	return dst
 }

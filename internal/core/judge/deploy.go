@@ -24,8 +24,9 @@ type Carry struct {
 	Numbering, Streams []int
 	// Edges go on from the same cursor. A new twin's start from those of its join.
 	Edges []int
-	// Queued is that of the deploy's record.
-	Queued []byte
+	// Queued and SamePaths are those of the deploy's record.
+	Queued    []byte
+	SamePaths bool
 }
 
 func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
@@ -156,7 +157,7 @@ func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte
 	}
 	b.relieveRetyped(next, k)
 	next.FirstNames, next.Tokens = b.firstNamesAfter(k), b.tokensAfter(k)
-	k.Queued = deploy.Queued
+	k.Queued, k.SamePaths = deploy.Queued, deploy.SamePaths
 	b.reshape(k, program)
 	if g.HearsTroubles == nil {
 		b.Told = nil
@@ -230,7 +231,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 	}
 	if b.rename(k); b.View.HasFormat3Rules() {
 		b.retypeDigests(k)
-		b.Deployed, b.FormerBranches = b.Now(), b.carryBranches(k)
+		b.PathsFrom, b.Deployed, b.FormerBranches = b.carryPaths(k), b.Now(), b.carryBranches(k)
 	}
 	b.Doubts = slices.DeleteFunc(b.Doubts, func(d record.Doubt) bool {
 		outbox := k.Graph.Outbox(d.Component)

@@ -28,6 +28,8 @@ type Metadata struct {
 	LastTurn Turn `json:"last_turn,omitzero" since:"5"`
 	// Deployed is when the program was.
 	Deployed view.Noted `json:"deployed,omitzero"`
+	// PathsFrom, unless nil, is an earlier deploy since which all have kept the same paths. It is replaced, never modified.
+	PathsFrom *view.Noted `json:"paths_from,omitempty" since:"7"`
 	// LastID is the last id given to an account, flow, sender or tenure.
 	LastID uint64 `json:"last_id"`
 	// Void is set from a record that was rejected until the next plan: the leader that proposed
@@ -247,7 +249,7 @@ func (b *Metadata) Encode(command record.Command) []byte {
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {
 		// The program travels beside the record, so that the chain stays small.
 		program = deploy.StoredProgram()
-		command.Deploy = &record.Deploy{Hash: graph.ProgramHash(program), Discard: deploy.Discard, Edit: b.EditOf(deploy.Program), QueuedBytes: len(deploy.Queued)}
+		command.Deploy = &record.Deploy{Hash: graph.ProgramHash(program), Discard: deploy.Discard, Edit: b.EditOf(deploy.Program), QueuedBytes: len(deploy.Queued), SamePaths: deploy.SamePaths}
 		program = slices.Concat(program, deploy.Queued)
 	}
 	if command.Settings != nil && !command.Settings.RelaySecret.IsZero() {

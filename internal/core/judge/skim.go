@@ -1,10 +1,12 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // While the first value on an edge waits, its reader may skim the untied values from behind it. The edge's cursor stays,
@@ -33,6 +35,17 @@ func (b *Metadata) skim(skims []record.Skim) {
 		skimmed[s.Edge] = max(skimmed[s.Edge], s.Through)
 	}
 	b.Skimmed = skimmed
+}
+
+// Rewired returns when the last deploy was that changed a path, or which values may pass on it.
+func (b *Metadata) Rewired() int64 { return b.Corrected(*cmp.Or(b.PathsFrom, &b.Deployed)) }
+
+// carryPaths returns PathsFrom as of a deploy.
+func (b *Metadata) carryPaths(k *Carry) *view.Noted {
+	if !k.SamePaths {
+		return nil
+	}
+	return cmp.Or(b.PathsFrom, new(b.Deployed))
 }
 
 // carrySkims returns what has been Skimmed as of a deploy.

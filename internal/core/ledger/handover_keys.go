@@ -99,6 +99,7 @@ func (t *Speculative) Encode(command record.Command) []byte {
 	if command.Deploy != nil && command.Deploy.Program != nil && t.View.Version >= QueuedSince {
 		deploy := *command.Deploy
 		deploy.Queued, command.Deploy = appendQueuedKeys(nil, t.queuedKeysFor(&deploy)), &deploy
+		deploy.SamePaths = t.keepsPaths(&deploy)
 	}
 	return t.Metadata.Encode(command)
 }

@@ -25,6 +25,8 @@ type Deploy struct {
 	// fills it in. It travels beside the record and after the program, and QueuedBytes is its size. No verdict reads it.
 	Queued      []byte `json:"-"`
 	QueuedBytes int    `json:"queued_bytes,omitempty" since:"7"`
+	// SamePaths is set if values wait, and others may pass them as if there had been no deploy. The leader fills it in.
+	SamePaths bool `json:"same_paths,omitempty" since:"7"`
 
 	// stored is the StoredProgram, once it is Encoded.
 	stored []byte

@@ -208,13 +208,36 @@ func smokeBehindAPhoto(t *testing.T, source string) *owner {
 }
 
 func TestAnotherSourceStillPassesAfterADeploy(t *testing.T) {
+	t.Parallel()
+	o := skimSmoke(t, sharedConnection)
+	o.keepOff(sharedConnection+`; input "bell" { type = int }; output "chime" { from = bell }`, []string{"cars"})
+	o.tellLater("smoke", "98")
+	o.keepOff(sharedWith("value + 10", "value + 30")+`; input "bell" { type = int }; output "chime" { from = [bell, photos] }`, []string{"cars"})
+	o.tellLater("smoke", "97")
+	o.shows("out", "99 98 97")
+	o.without()
+	o.shows("out", "99 98 97 22 12")
+}
+
+func TestAnotherSourceStillPassesAfterADeployThatChangesItsPath(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "out has 99, not 99 98") {
 		return
 	}
 	o := skimSmoke(t, sharedConnection)
-	o.keepOff(sharedConnection+`; input "bell" { type = int }; output "chime" { from = bell }`, []string{"cars"})
+	o.keepOff(sharedWith("[smoke, faces]", "[smoke, faces, bell]")+`; input "bell" { type = int }`, []string{"cars"})
 	o.tellLater("smoke", "98")
 	o.shows("out", "99 98")
+}
+
+// The first smoke waits, since the join had a second reader. The next would not have to.
+func TestNoValuePassesItsOwnSourceAfterADeployThatUntiesIt(t *testing.T) {
+	t.Parallel()
+	o := smokeBehindAPhoto(t, sharedConnection+`; filter "none" {; from = urgent; when = false;}`)
+	o.keepOff(sharedConnection, []string{"cars"})
+	o.keepOff(sharedConnection+`; input "bell" { type = int }`, []string{"cars"})
+	o.tellLater("smoke", "98")
+	o.without()
+	o.shows("out", "22 12 99 98")
 }
 
 // The join needs no choice, since the door reaches it by both its inputs.

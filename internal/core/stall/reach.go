@@ -63,6 +63,6 @@ func (f *search) mayFollow(s stuck, edge int) bool {
 		return shares
 	}
 	r, entered := &f.reaches[c], record.Origin{Time: s.origin.Time, Seq: s.origin.Seq}
-	// One from before the last deploy may have come by another path.
-	return entered.Time <= f.log.Corrected(f.log.Deployed) || r.latest.Compare(&entered) >= 0 || new(big.Int).And(&f.sources[s.behind], &r.open).Sign() != 0
+	// One from before a deploy may have come by another path.
+	return entered.Time <= f.log.Rewired() || r.latest.Compare(&entered) >= 0 || new(big.Int).And(&f.sources[s.behind], &r.open).Sign() != 0
 }
