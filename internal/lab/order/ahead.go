@@ -43,7 +43,7 @@ func (j *Judge) noteAhead(made *call, turn record.Origin) {
 // or a later timer must have passed it.
 func (j *Judge) noteReturn(made *call, at int64) {
 	switch {
-	case at <= made.due.At:
+	case at <= made.due.At || made.cause != nil && at == made.cause.at(j.clock).Time: // One that was set overdue follows what set it.
 	case j.returnedAt(made.component, at) || j.goesBefore(made, at) || at <= made.present+leeway && j.wasPassed(made):
 		made.ahead.follows = view.Noted{At: at, Epoch: j.runners}
 		j.Tally["timers that took the place of their return"]++
@@ -232,5 +232,13 @@ func (j *Judge) stoodBehindLead(first *call, ancestry []*call) bool {
 		return slices.ContainsFunc(j.parts[made.component].calls[:made.number], func(before *call) bool {
 			return before.present >= first.present-leeway && before.at(j.clock).Time >= first.at(j.clock).Time && j.isAheadOf(before, made)
 		})
+	})
+}
+
+// queuedBehindLead reports whether later was behind a value on its connection that had gone ahead of it, and that is younger than first.
+// So first was the oldest that was next on a connection. Where paths meet further on, rule 4 decides.
+func (j *Judge) queuedBehindLead(first, later *call) bool {
+	return !j.graph.Bypass(first.component).Tied && slices.ContainsFunc(j.parts[first.component].calls[first.number+1:], func(between *call) bool {
+		return between.input == later.input && between.at(j.clock).Time >= first.at(j.clock).Time && j.isAheadOf(between, later)
 	})
 }

@@ -242,7 +242,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return "they are paths from one source"
 	case sameTime || overtakenBefore:
 		return ""
-	case j.graph.Components[c].IfStuck == shape.Wait:
+	case j.graph.Components[c].IfStuck == shape.Wait && (len(stopped) > 0 || !j.queuedBehindLead(first, later)):
 		return "it was told to wait"
 	case p.guarded && j.hasPassedAPause(first, laters):
 		return "a pause changes no order on the way to timers"
