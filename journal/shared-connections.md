@@ -66,17 +66,15 @@ The manual says that the smoke waits, and an author who would rather give up the
 - At first `"pass"` freed a connection if any source on it had a host. That could be the stuck source itself, which then passed its own values for nobody's sake. One of 1,000 seeds showed it.
 - It also freed a join that needs no choice from a value that is stuck in its source. Two older tests forbid the swap that follows, so that wait stays, as [an open bug](bugs/other-sources-wait-at-a-meeting.md#what-is-open).
 
-## What the checkers now allow
+## What the checkers allow
 
 | Checker | Change |
 |---|---|
-| The record check | It excuses an output whose every route is stuck or behind another source's values, if both have passed one fold and no `"pass"` join. It counts those, and how many were late. |
-| The judge of order | A value may be taken from behind others only while something in front is stopped, and only if they share no source and no state. A source of a `"pass"` join may change places at a meeting, if another source that runs shares the connection. |
+| The record check | It excuses an output whose every route is stuck or behind another source's values, if both have passed one fold or one block with several readers, and no `"pass"` join. It counts those, and how many were late. |
+| The judge of order | A value may be taken from behind others only while something in front is stopped, and only if they share no source, no state and no second reader. A source of a `"pass"` join may change places at a meeting, if another source that runs shares the connection. |
 
-The order test's programs seldom have this shape: 15 values were skimmed in 1,000 seeds. The story `shared-connection` draws it every time, and skims about 700 in 1,000.
-Its programs also put `"pass"` on joins that need none. The judge's rule that such a join "lets others pass only what is stuck" does not hold behind an open join, with these fixes switched off too (seed 9701505), so it is no longer applied there.
-
-Seeds 1956 and 9911103 of that story still fail, with nothing stopped and nothing skimmed. Two results of one value pass an ordinary join, and the second is pushed behind an older value of another source that came late. Their later paths then keep the join's order. Rule 3 allows that, but the judge knows only the case in which the second was itself overtaken. We read this from their traces, and left the judge as it is.
+The order test's programs seldom have this shape: 15 values were skimmed in 1,000 seeds. The story `shared-connection` draws it every time.
+Both checkers were at first eased further than that, and two seeds were left failing. [They have been mended](stricter-checks.md).
 
 ## Runs of new seeds
 
@@ -86,7 +84,7 @@ Seeds 1956 and 9911103 of that story still fail, with nothing stopped and nothin
 | `order` | 9500001 to 9504000 | With that fixed | 0 |
 | `order` | 9900001 to 9902000 | `7e2a300c` | 0 |
 | `shared-connection` | 9600001 to 9603000 | Before the judge's rule on `"pass"` was narrowed | 2, both by that rule |
-| `shared-connection` | 9910001 to 9912000 | `7e2a300c` | 1, the seed above |
+| `shared-connection` | 9910001 to 9912000 | `7e2a300c` | 1, the judge's mistake |
 | Each seed's own | 2,000 from 9800001 and 9801001 | `7e2a300c` | 0 |
 
 One fleet of 60 Bodies went through a storm and churn with the seed 88231, on two busy cores. Before, two recoveries were late only behind another source. Afterwards none was late, and 13 outputs were excused.

@@ -26,11 +26,8 @@ func (t *Table) Verdict(s history.Summary) {
 	if s.Queries > 0 {
 		t.Row("", "%d queries of a history, %d traces, %d restored backups", s.Queries, s.Traces, s.Restores)
 	}
-	if s.BehindState > 0 {
-		t.Row("excused", "%d outputs were late, of %d whose sources shared a state with another's stuck values", s.BehindStateLate, s.BehindState)
-	}
 	if s.HeldBehind > 0 {
-		t.Row("known misses", "%d outputs were late, of %d that could wait behind another source's stuck values", s.HeldLate, s.HeldBehind)
+		t.Row("excused", "%d outputs were late, of %d that had to keep their order with another source's stuck values", s.HeldLate, s.HeldBehind)
 	}
 	t.Row("violations", "%d", s.Violations)
 	for _, rule := range slices.Sorted(maps.Keys(s.ByRule)) {

@@ -52,7 +52,6 @@ const retryAfter = 50 * time.Millisecond
 
 func newObserver(ctx context.Context, program *workload.Program, checker *history.Checker, token string) *observer {
 	o := &observer{program: program, checker: checker, token: token, load: lab.NewLoad(program.Seed, time.Millisecond)}
-	checker.TimeHeld()
 	o.ctx, o.cancel = context.WithCancel(ctx)
 	return o
 }

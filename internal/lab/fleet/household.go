@@ -66,7 +66,6 @@ func newHousehold(r *run, plan *home) (*household, error) {
 	}
 	h := &household{home: plan, run: r, program: program, checker: history.New(program), slots: make([]atomic.Pointer[classedBin], r.end()/slot+1)}
 	h.replacedIn = map[time.Duration]time.Duration{}
-	h.checker.TimeHeld()
 	h.stages = []stage{{0, r.classOf(plan)}}
 	if first := slices.IndexFunc(r.acts, func(a act) bool { return a.scenario.aftermath() > 0 }); first >= 0 {
 		h.stages = append(h.stages, stage{r.acts[first].from, undisturbed})

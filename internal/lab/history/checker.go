@@ -71,11 +71,8 @@ type Summary struct {
 	Queries  int64 `json:"queries,omitempty"`
 	Traces   int64 `json:"traces,omitempty"`
 	Restores int64 `json:"restores,omitempty"`
-	// BehindState counts the outputs that were excused from a recovery only because a source shares a state with another's stuck values,
-	// and BehindStateLate those of them that were then seen to be late. See journal/bugs/other-sources-wait-at-a-meeting.md.
-	BehindState     int64 `json:"behind_state,omitempty"`
-	BehindStateLate int64 `json:"behind_state_late,omitempty"`
-	// HeldBehind and HeldLate count the same where the two share only a connection, unless the Checker was told to TimeHeld.
+	// HeldBehind counts the outputs that were excused from a recovery only because a source must keep its order with another's stuck values,
+	// and HeldLate those of them that were then seen to be late. See journal/shared-connections.md.
 	HeldBehind int64 `json:"held_behind,omitempty"`
 	HeldLate   int64 `json:"held_late,omitempty"`
 
@@ -95,7 +92,8 @@ type Checker struct {
 	// reported counts the violations of each kind, which goes by their format, and for a Cut by their host too.
 	reported map[string]int
 
-	timesHeld bool
+	// oneCursor is set while the program is of a language in which a source waits behind another on any connection.
+	oneCursor bool
 
 	senders []*Sender
 	outputs []*output // in the order of Program.Outputs
@@ -217,8 +215,6 @@ func (s *Summary) Add(other Summary) {
 	s.Queries += other.Queries
 	s.Traces += other.Traces
 	s.Restores += other.Restores
-	s.BehindState += other.BehindState
-	s.BehindStateLate += other.BehindStateLate
 	s.HeldBehind += other.HeldBehind
 	s.HeldLate += other.HeldLate
 	s.Violations += other.Violations

@@ -20,7 +20,7 @@ func TestRecoveriesThatAreExcusedForAnotherSourceAreCounted(t *testing.T) {
 		for seed := range uint64(100) {
 			s := sharedStory(t, shape, seed)
 			s.Disturbed(0, []string{host})
-			held += s.Summary().HeldBehind + s.Summary().BehindState
+			held += s.Summary().HeldBehind
 		}
 		return held
 	}
@@ -30,11 +30,11 @@ func TestRecoveriesThatAreExcusedForAnotherSourceAreCounted(t *testing.T) {
 	}
 }
 
-func TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate(t *testing.T) {
+func TestAWaitBehindAnotherSourceCountsAsLateOnlyIfItIs(t *testing.T) {
 	count := func(flowing bool) (total history.Summary) {
 		for seed := range uint64(100) {
 			s := sharedStory(t, workload.Mixed, seed)
-			if s.Disturbed(0, []string{"blind"}); s.Summary().HeldBehind+s.Summary().BehindState == 0 {
+			if s.Disturbed(0, []string{"blind"}); s.Summary().HeldBehind == 0 {
 				continue
 			}
 			s.now = history.RecoveryLimit - time.Second
@@ -56,11 +56,8 @@ func TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate(t *testing.T) {
 	if stuck.HeldLate == 0 || stuck.HeldLate != stuck.HeldBehind {
 		t.Errorf("%d of %d outputs that delivered nothing count as late", stuck.HeldLate, stuck.HeldBehind)
 	}
-	if stuck.BehindStateLate == 0 || stuck.BehindStateLate != stuck.BehindState {
-		t.Errorf("%d of %d outputs behind a state that delivered nothing count as late", stuck.BehindStateLate, stuck.BehindState)
-	}
-	if flowing := count(true); flowing.HeldLate+flowing.BehindStateLate != 0 {
-		t.Errorf("%d outputs that delivered in time count as late", flowing.HeldLate+flowing.BehindStateLate)
+	if flowing := count(true); flowing.HeldLate != 0 {
+		t.Errorf("%d outputs that delivered in time count as late", flowing.HeldLate)
 	}
 }
 
@@ -68,8 +65,8 @@ func TestAWaitBehindAnotherSourceCanBeHeldToTheLimit(t *testing.T) {
 	late := func(strict bool) (total history.Summary) {
 		for seed := range uint64(100) {
 			s := sharedStory(t, workload.Mixed, seed)
-			if strict {
-				s.TimeHeld()
+			if !strict {
+				s.Language(6)
 			}
 			s.Disturbed(0, []string{"blind"})
 			s.now = history.RecoveryLimit - time.Second
@@ -83,8 +80,8 @@ func TestAWaitBehindAnotherSourceCanBeHeldToTheLimit(t *testing.T) {
 		}
 		return total
 	}
-	if lax, strict := late(false), late(true); lax.HeldLate == 0 || strict.HeldLate != 0 || strict.Violations != lax.Violations+lax.HeldLate {
-		t.Errorf("%d violations and %d known misses became %d and %d", lax.Violations, lax.HeldLate, strict.Violations, strict.HeldLate)
+	if lax, strict := late(false), late(true); lax.HeldLate <= strict.HeldLate || strict.Violations+strict.HeldLate != lax.Violations+lax.HeldLate {
+		t.Errorf("%d violations and %d excused outputs became %d and %d", lax.Violations, lax.HeldLate, strict.Violations, strict.HeldLate)
 	}
 }
 
@@ -92,11 +89,11 @@ func TestLateOutputsBehindAnotherSourceAreToldApart(t *testing.T) {
 	var some int
 	for seed := range uint64(100) {
 		lax, strict := sharedStory(t, workload.Mixed, seed), sharedStory(t, workload.Mixed, seed)
-		strict.TimeHeld()
+		lax.Language(6)
 		others, none := lax.Disturbed(0, []string{"blind"}).Late(history.RecoveryLimit)
 		recovery := strict.Measure(0, []string{"blind"})
 		all, behind := recovery.Late(history.RecoveryLimit)
-		if some += behind; none != 0 || all != others+behind || int64(behind) != lax.Summary().HeldBehind {
+		if some += behind; none != 0 || all != others+behind || int64(behind) != lax.Summary().HeldBehind-strict.Summary().HeldBehind {
 			t.Errorf("seed %d: %d of %d are behind, where %d are timed anyway and %d are not", seed, behind, all, others, lax.Summary().HeldBehind)
 		}
 		strict.now = time.Second

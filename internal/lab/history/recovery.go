@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -35,13 +36,13 @@ type Recovery struct {
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
-	// flowed holds how long each output took that has flowed, and behind marks those that TimeHeld alone has it wait for.
+	// flowed holds how long each output took that has flowed, and behind marks those whose every route shares a connection with stuck values.
 	flowed map[*output]time.Duration
 	behind map[*output]bool
-	// held, unless nil, follows the outputs that only another source's stuck values can hold up. A late one there
-	// is no violation, and adds to its count in excused.
+	// held, unless nil, follows the outputs that must wait for another source's stuck values. It has excused set,
+	// so a late one is counted, and is no violation.
 	held    *Recovery
-	excused map[*output]*int64
+	excused bool
 }
 
 // Disturbed records that the Body changed just now, that a majority is left, and that the hosts
@@ -78,14 +79,10 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 		}
 		switch {
 		case len(routes) < len(o.oracle.Routes) || !anyInputRunsWhole(o.oracle.Routes, unplaceable):
-		case len(StoppedRoutes(c.program, o.oracle.Routes, unplaceable)) == len(o.oracle.Routes):
-			c.summary.BehindState++
-			r.followHeld(o, &c.summary.BehindStateLate)
-		case c.timesHeld && !o.stalled:
+		case c.oneCursor || len(StoppedRoutes(c.program, o.oracle.Routes, unplaceable)) == len(o.oracle.Routes):
+			r.followHeld(o)
+		case !o.stalled:
 			r.waiting[o], r.behind[o] = 0, true
-		case limited:
-			c.summary.HeldBehind++
-			r.followHeld(o, &c.summary.HeldLate)
 		}
 	}
 	for _, s := range c.senders {
@@ -100,21 +97,23 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 	return r
 }
 
-// TimeHeld has an output recover even if each of its routes shares a connection, but no state, with another source's stuck values.
-// That holds from version 7, until a deploy. Otherwise a late one only counts as HeldLate.
-func (c *Checker) TimeHeld() {
+// passesSince is the first language in which a source need not wait behind another on a shared connection.
+const passesSince version.Number = 7
+
+// Language gives that of the deployed program, which is otherwise taken to be the newest.
+func (c *Checker) Language(language version.Number) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.timesHeld = true
+	c.oneCursor = language < passesSince
 }
 
-func (r *Recovery) followHeld(o *output, late *int64) {
+func (r *Recovery) followHeld(o *output) {
 	if r.held == nil {
 		r.held = r.checker.newRecovery(r.since, true)
-		r.held.excused = map[*output]*int64{}
+		r.held.excused = true
 	}
-	if !o.stalled {
-		r.held.waiting[o], r.held.excused[o] = 0, late
+	if r.checker.summary.HeldBehind++; !o.stalled {
+		r.held.waiting[o] = 0
 	}
 }
 
@@ -263,8 +262,8 @@ func (r *Recovery) judge(o *output, now time.Duration) {
 
 func (r *Recovery) miss(o *output, now time.Duration) {
 	r.waiting[o], r.missed = judged, true
-	if late := r.excused[o]; late != nil {
-		*late++
+	if r.excused {
+		r.checker.summary.HeldLate++
 		return
 	}
 	r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
@@ -118,6 +119,17 @@ func (m *machine) leave() {
 	}
 }
 
+// oldestLanguage is that of the programs which the serving hosts have.
+func (w *world) oldestLanguage() version.Number {
+	oldest := w.language()
+	for _, m := range w.machines {
+		if m.serves() && m.process.member.Program() != nil && len(m.process.member.Program().Nodes) > 0 {
+			oldest = min(oldest, m.process.member.Program().Language)
+		}
+	}
+	return oldest
+}
+
 // review tells the checker what is promised from now on. It is called after every change.
 func (w *world) review() {
 	w.timeRecovery()
@@ -133,6 +145,7 @@ func (w *world) review() {
 	}
 	if live := w.reliable(); len(live) > 0 {
 		w.trace("the Body", "must recover on", live)
+		w.checker.Language(w.oldestLanguage())
 		w.recovery, w.recoveringOn = w.checker.Disturbed(w.now, live), live
 		w.allowForTravel()
 	}
