@@ -153,6 +153,7 @@ today's are in [performance](../docs/performance.md).
 | [Where the promises end](narrowings.md) | Beyond any design, the owner's choice, or a known issue. |
 | [The checker](checker.md) | Replay in the order delivered. |
 | [The simulator](simulator.md) | The product's own code, in a harsh world. |
+| [One story with all the features](mixture.md) | Backlogs, `keep`, fan-out, deploys, room and holders meet in each seed, under bounds on all work. |
 | [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The cost of an input](input-cost.md) | What a full fleet spends on each stage, what each change saved, and what lost. A runner's state outlasts a plan. |

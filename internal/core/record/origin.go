@@ -253,8 +253,14 @@ func (c Chunk) SavedRuns() iter.Seq2[int, SavedOrigin] {
 	}
 }
 
-// TakeOrigins gives the chunk the origins that another has from its first value on.
-func (c *Chunk) TakeOrigins(from *Chunk) { c.Origins, c.passed = from.Origins, from.passed }
+// TakeOrigins gives the chunk the origins that another has from its first value on, as far as it needs them.
+func (c *Chunk) TakeOrigins(from *Chunk) {
+	r := wire.NewReader(from.Origins)
+	for left := from.passed + c.Count; left > 0 && r.More(); ReadSavedOrigin(&r) {
+		left -= r.Small()
+	}
+	c.Origins, c.passed = from.Origins[:len(from.Origins)-len(r.Rest())], from.passed
+}
 
 // PassOrigins moves the Origins past some values.
 func (c *Chunk) PassOrigins(count int) {
