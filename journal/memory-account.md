@@ -11,17 +11,37 @@ Only the chosen designs were built. The others were weighed on paper.
 | Fail the value that sets one too many | The value would fail on one host and pass on another, and be lost to its rule. |
 | Have the leader refuse inputs | Values on their way, clocks and loops set timers too, and a host would still read all saved timers at its start. To refuse early as well would also refuse the heartbeats that keep a `watchdog` quiet. |
 | Keep the component, and only let its timers fire | A `debounce` must take earlier values before a timer fires, so it would wait in silence. |
-| Treat it as a call that has no room | Chosen. The host says that it cannot run the component, so the plan moves it, or refuses it with the reason. Nothing new is stored or sent. |
+| Treat it as a call that has no room | Chosen at first, and now only for a call that moves them all. The host says that it cannot run the component, so the plan moves it, or refuses it with the reason. Nothing new is stored or sent. |
 
-A runner counts its timers after each turn and each page that it reads, so the sum passes the bound by no more than one of those. It gives up the components with the most, since the one that added the last timer may be a small rule.
-The bound is the lesser of the Body's allowance and its part in the host's account, which is half of the machine. A Body may hold four times what the account has left, as on a disk. So the largest Body stops first, and a neighbour still has room.
-
-A component gets a new try after a deploy, a larger allowance, or once its saved timers fit. A try that fails has found a need greater than the room, so one of the two must change before the next. The first rule, an eighth more than it had, [stopped components for good](bugs/timers-escape-allow-memory.md#the-retry-went-by-a-past-size).
-Meanwhile its values wait on disk, as for any component without a host, and its inputs are refused only at the Body's limit.
+The bound is the lesser of the Body's allowance and its part in the host's account, which is half of the machine. A Body may hold four times what the account has left, as on a disk. So the largest Body gives way first, and a neighbour still has room.
 
 The allowance bounds timers, and separately calls and buffers, so a Body that uses all three can have more than it in all. The collector's garbage comes on top.
 
 In three alternating runs on a busy machine, `BenchmarkKind/debounce` took 2,032 to 2,204 ns without the counting and 2,032 to 2,606 with it. `BenchmarkInput/reference` for one Body took 314 to 516 and 346 to 453. The noise is too large to show the cost.
+
+## Paging the timers
+
+Refusing a component [stopped it for as long as the bound stood](bugs/timers-escape-allow-memory.md#overdue-timers-did-not-fire), though firing would have made room.
+
+| Option | Verdict |
+|---|---|
+| An index by time in the ledger | Each timer would be written twice, in every home. A Body at version 6 has none. |
+| Pack the timers in memory | About eight times as many fit, and then it stops as before. |
+| **Keep the earliest in memory, and find the next by reading all again** | Chosen. Nothing new is stored, and a Body within its bound does no more work. |
+
+Past the bound, the components with the most wait until their steps are saved, and drop the later half. One stand-in, the *edge*, stays in the heap at the time of the first that was dropped. So all the rules of order hold without knowing about paging.
+When the edge is due, the component reads its pages as at a start, and keeps the earliest that fit. A call that names a timer which is not in memory is undone, and made again once the leader has given that, with the names of the next 256 calls.
+
+The question is the old one for pages, with the component named more than once. An earlier leader answers it correctly but slowly, so it needs no new version.
+
+**Cost.** With N timers and room for K, firing all reads them about 2N/K times, and the component's values wait during each reading. Memory can pass the bound by one page, one round or one errand, and each component may keep 64 timers.
+
+**Wrong guesses.**
+
+- We ran the simulator on a build with no room and a floor of three timers. Its alarm, whose timers are named by the time, never got on: each try named another timer. A call that misses twice now runs apart, and its result is kept while the names are looked up. That build then passed 300 seeds of `chaos`, and failed no more of 1,782 seeds of `order` than the usual one.
+- On a real host, one page fired for each `traffic` command, and then nothing. A leader tells of saved steps only when asked, or with other news. The runner's own tests tell at once.
+
+A call that moves all timers still needs them all. Components take turns at that, and one that cannot fit is refused. Its host tries again in another program, with more room, or once after each other member that has had the component, which needs no ledger.
 
 ## Deliveries
 

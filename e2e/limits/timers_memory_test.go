@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -46,114 +44,89 @@ func expectPong(d *Device, value string) {
 	Expect(d.T, 0, value, "", "recv", "pong", "--count", "1", "--dir", d.Dir)
 }
 
-func TestTimersPastABodysMemoryWaitForMoreAndNoneIsLost(t *testing.T) {
+func TestTimersPastABodysMemoryStayOnDiskAndNoneIsLost(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	const count, reason = 60_000, "timers need more than the 8 MiB that this host allows"
+	const count = 60_000
 	d := NewDevice(t, "one").Found("storage")
 	d.Do("allow", "memory", "8MiB")
 	setTimers(d, count)
-	d.AwaitRefusal("many", reason)
+	everyTimer := func(s bodyline.Status) bool { return len(s.Refused) == 0 && timersOf(d, "many") == count }
+	d.Await("every timer", everyTimer)
 	expectPong(d, "1")
 
-	d.Do("allow", "memory", "100MiB")
-	d.Await("every timer", func(s bodyline.Status) bool { return len(s.Refused) == 0 && timersOf(d, "many") == count })
-
-	d.Do("allow", "memory", "8MiB")
-	d.AwaitRefusal("many", reason)
 	d.ShutDown()
 	d.Run()
 	expectPong(d, "2")
-	d.AwaitRefusal("many", reason)
-	if got := timersOf(d, "many"); got != count {
-		t.Errorf("%d timers are left of %d", got, count)
+	sendKeys(d, "keys", count)
+	d.Await("every key again", func(bodyline.Status) bool { return d.Traffic().Components["many"].In == 2*count })
+	d.Await("every timer", everyTimer)
+}
+
+func TestOverdueTimersPastTheBoundFire(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	const count = 60_000
+	d := NewDevice(t, "one").Found("storage")
+	d.Do("allow", "memory", "8MiB")
+	d.Deploy(strings.Replace(manyAndOne, "1h", "5s", 1))
+	sendKeys(d, "keys", count)
+	d.ShutDown()
+	d.Run()
+	seen := map[string]bool{}
+	for key := range strings.Lines(d.Do("recv", "settled", "--count", fmt.Sprint(count))) {
+		seen[key] = true
+	}
+	if len(seen) != count {
+		t.Errorf("%d keys of %d have settled", len(seen), count)
 	}
 }
 
-func TestTimersPastAHostsMemoryMoveToALargerHost(t *testing.T) {
-	testkit.Long(t)
-	t.Parallel()
-	const count = 150_000
-	d := NewDevice(t, "pi", "env", "GOMEMLIMIT=72MiB").Found("storage")
-	setTimers(d, count)
-	d.AwaitRefusal("many", "timers need more than the 28 MiB that this host's memory has room for")
-	expectPong(d, "1")
-	NewDevice(t, "server").Join(d, "storage")
-	d.Await("every timer", func(s bodyline.Status) bool { return len(s.Refused) == 0 && timersOf(d, "many") == count })
+// A change of the variable moves every timer in one call.
+const lingering = `variable "linger" {
+  type  = duration
+  start = "1h"
 }
-
-// debounced is a rule with a timer for each key, from the input to_NAME to the output of_NAME.
-func debounced(name, wait string) string {
-	return fmt.Sprintf(`input "to_%[1]s" { type = int }
-debounce %[1]q {
-  from  = to_%[1]s
+input "keys" { type = int }
+debounce "many" {
+  from  = keys
   key   = value
-  for   = %[2]q
+  for   = linger
   needs = ["x"]
 }
-output "of_%[1]s" { from = %[1]s }
-`, name, wait)
-}
+output "settled" { from = many }
+`
 
-func TestAComponentThatNearlyFillsTheRoomReturnsAfterAnothersBurst(t *testing.T) {
+func TestAHostThatHoldsNoCopyTakesBackAComponentWhoseTimersHaveFired(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	const count = 29_500
-	d := NewDevice(t, "one").Found("storage,x")
-	d.Do("allow", "memory", "8MiB")
-	d.Deploy(debounced("big", "1h") + debounced("small", "4s"))
-	sendKeys(d, "to_big", count)
-	d.Await("every timer", func(bodyline.Status) bool { return timersOf(d, "big") == count })
-	sendKeys(d, "to_small", 4000)
-	d.AwaitRefusal("big", "timers need more")
-	d.Await("its return", func(s bodyline.Status) bool { return len(s.Refused) == 0 && timersOf(d, "big") == count })
-}
-
-// burstElsewhere has a burst move a component from a small host to a large one, which runs it until its timers have fired.
-func burstElsewhere(t *testing.T, smallOffers string) {
 	const count = 40_000
 	large := NewDevice(t, "large").Found("storage")
-	small := NewDevice(t, "small").Join(large, smallOffers)
+	small := NewDevice(t, "small").Join(large, "x")
 	small.Do("allow", "memory", "8MiB")
-	large.Deploy(debounced("many", "10s"))
-	sendKeys(large, "to_many", count)
-	large.AwaitRefusal("many", "timers need more")
+	large.Deploy(lingering)
+	sendKeys(large, "keys", count)
+	large.Await("every timer", func(bodyline.Status) bool { return timersOf(large, "many") == count })
+	large.Send("linger", `"1s"`)
+	large.AwaitRefusal("many", "to move all its timers needs more than the 8 MiB that this host allows")
 	large.Do("offer", "--add", "x")
 	large.Await("the last timer", func(bodyline.Status) bool { return large.Traffic().Components["many"].Out == count })
 	large.Do("offer", "--drop", "x")
 	large.Await("the small host take it back", func(s bodyline.Status) bool { return s.Placement["many"] == "small" })
 }
 
-func TestAHostTakesBackAComponentWhoseTimersHaveFiredElsewhere(t *testing.T) {
+func TestAChangeOfAWaitThatHasNoRoomMovesToALargerHost(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	burstElsewhere(t, "storage,x")
-}
-
-func TestAHostThatHoldsNoCopyTakesBackAComponentWhoseTimersHaveFired(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "never saw the small host take it back") {
-		return
-	}
-	burstElsewhere(t, "x")
-}
-
-func TestOverdueTimersPastTheBoundFire(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "no overdue timer has fired") {
-		return
-	}
-	d := NewDevice(t, "one").Found("storage,x")
-	d.Do("allow", "memory", "8MiB")
-	d.Deploy(debounced("many", "10s"))
-	sendKeys(d, "to_many", 60_000)
-	d.AwaitRefusal("many", "timers need more")
-	d.ShutDown()
-	d.Run()
-	time.Sleep(20 * time.Second)
-	if d.Traffic().Components["many"].Out == 0 {
-		t.Error("no overdue timer has fired")
-	}
+	const count = 150_000
+	d := NewDevice(t, "pi", "env", "GOMEMLIMIT=72MiB").Found("storage,x")
+	d.Deploy(lingering)
+	sendKeys(d, "keys", count)
+	d.Await("every timer", func(bodyline.Status) bool { return timersOf(d, "many") == count })
+	d.Send("linger", `"1s"`)
+	d.AwaitRefusal("many", "needs more than the 28 MiB that this host's memory has room for")
+	NewDevice(t, "server").Join(d, "storage,x")
+	d.Await("the last timer", func(bodyline.Status) bool { return d.Traffic().Components["many"].Out == count })
 }
 
 func timersOf(d *Device, component string) int { return d.Traffic().Components[component].Timers }

@@ -31,13 +31,14 @@ And on a lone host with 8 MiB, a component with 29,500 timers was ousted by anot
 
 **Tests.** `TestAHostTakesBackAComponentWhoseTimersHaveFiredElsewhere` and `TestAComponentThatNearlyFillsTheRoomReturnsAfterAnothersBurst` failed before.
 
-## A host without a ledger (open)
+## Overdue timers did not fire
 
-A host that is neither a holder nor a standby cannot see that the timers have fired elsewhere, so it still goes by the past size. A restart of that host, a changed program or a larger allowance clears that.
-Forgetting the size once the component has run elsewhere would have two small hosts pass it back and forth for ever. The leader must tell the number.
-`TestAHostThatHoldsNoCopyTakesBackAComponentWhoseTimersHaveFired` is marked.
+**Found by** the same tester. A component ran only once all its timers were in memory. So after a burst past the bound, with no larger host, even those that were overdue stayed unfired until the allowance was raised.
+A host without a ledger could not see that they had fired elsewhere, and refused the component until it restarted.
 
-## Overdue timers do not fire (open)
+**Fix.** Both fixes above gave way to [paging](../memory-account.md#paging-the-timers). A component keeps its earliest timers in memory, and goes on.
 
-**Found by** the same tester. A component runs only once all its timers are in memory. So after a burst past the bound, with no larger host, even those that are overdue stay unfired, also after a restart, until the allowance is raised. None is lost.
-The cure is [an index by time](../memory-account.md#timers). `TestOverdueTimersPastTheBoundFire` is marked.
+**Tests.** `TestOverdueTimersPastTheBoundFire` and `TestAHostThatHoldsNoCopyTakesBackAComponentWhoseTimersHaveFired` were marked to fail. `TestTimersPastTheirRoomFireAsIfTheyFitted` compares four kinds, on the loop and apart, with a runner that has room.
+The tests named above required a refusal, and are gone. `TestTimersPastABodysMemoryStayOnDiskAndNoneIsLost` and `TestAChangeOfAWaitThatHasNoRoomMovesToALargerHost` replace them.
+
+**What is left.** A change of the variable that a wait follows moves all its timers in one call. If they do not fit, the component moves or is refused, like any other whose call is too large for the host.

@@ -24,6 +24,16 @@ const TimersInStart = firstPageBytes / (2 * pagedTimerBytes)
 // A page has at most keysInPage keys, whose states have about pageBytes together.
 const keysInPage = 4096
 
+// AskForTimers is the question for some of one component's timers, by name. It names that component at least twice, which no question for pages
+// does. A leader of an earlier release takes it for one all the same, and so answers for the first few names, with pages that begin at them.
+func AskForTimers(c int, names []string) []byte {
+	question := wire.AppendUints(nil, AboutTimers)
+	for i := range max(len(names), 2) {
+		question = wire.AppendBytes(wire.AppendUints(question, uint64(c)), names[i%len(names)])
+	}
+	return question
+}
+
 // appendTimers answers a list of components, each with the name to go on from. Those with few timers go first.
 func appendTimers(dst []byte, saved *ledger.Ledger, wanted *wire.Reader, room int) (answer []byte, ok bool) {
 	type place struct {
@@ -37,8 +47,14 @@ func appendTimers(dst []byte, saved *ledger.Ledger, wanted *wire.Reader, room in
 		}
 	}
 	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(saved.Accounts[a.c].Timers, saved.Accounts[b.c].Timers) })
-	for ; len(places) > 0 && room > 0; places = places[1:] {
-		timers, more := saved.TimersFrom(places[0].c, places[0].from, 1+room/pagedTimerBytes, room)
+	for byName := len(places) > 1 && places[0].c == places[1].c; len(places) > 0 && room > 0; places = places[1:] {
+		var timers []ledger.Pair
+		more := true
+		if !byName {
+			timers, more = saved.TimersFrom(places[0].c, places[0].from, 1+room/pagedTimerBytes, room)
+		} else if stored := saved.Timer(places[0].c, places[0].from); stored != nil {
+			timers = []ledger.Pair{{Key: places[0].from, Value: stored}}
+		}
 		dst = appendPairs(wire.AppendBool(wire.AppendUints(dst, uint64(places[0].c)), more), timers)
 		for _, t := range timers {
 			room -= pagedTimerBytes + len(t.Key)

@@ -153,6 +153,9 @@ func (p Pair) clone() Pair {
 	return Pair{Key: both[:len(p.Key):len(p.Key)], Value: both[len(p.Key):]}
 }
 
+// Timer returns one of a component's timers, or nil.
+func (l *Ledger) Timer(c int, name []byte) []byte { return l.get(l.stateFolder(c, true), name) }
+
 // TimersFrom returns one page of a component's timers, from a name on, and reports whether more may follow.
 func (l *Ledger) TimersFrom(c int, name []byte, n, maxBytes int) (timers []Pair, more bool) {
 	return l.page(l.stateFolder(c, true), name, n, maxBytes)

@@ -169,6 +169,10 @@ func (u *unit) planErrand() *errand {
 	if !any || !u.begun { // for its present values it must first take the Primer
 		return nil
 	}
+	if next.timer != nil && next.timer == u.edge {
+		u.take(rereadsTimers)
+		return nil
+	}
 	if next.timer != nil {
 		e.alarms = u.dueAlarms(&next.limit)
 		e.count = len(e.alarms)
@@ -197,7 +201,7 @@ func (u *unit) planErrand() *errand {
 // dueAlarms lists the calls for the first timer, and for those that follow it and go before an origin.
 func (u *unit) dueAlarms(limit *record.Origin) (alarms []ring) {
 	var taken []*timer
-	for last := u.last; len(alarms) < errandCalls && len(u.pending) > 0 && u.pending[0].firesAt <= u.runner.now; last = alarms[len(alarms)-1].origin {
+	for last := u.last; len(alarms) < errandCalls && len(u.pending) > 0 && u.pending[0] != u.edge && u.pending[0].firesAt <= u.runner.now; last = alarms[len(alarms)-1].origin {
 		if origin := u.originOf(u.pending[0], &last); len(alarms) > 0 && (origin.Compare(limit) > 0 || last.IsAhead()) {
 			break
 		}
@@ -258,7 +262,7 @@ func (u *unit) check() bool {
 		return false
 	}
 	e.abandoned = true
-	if len(e.needs) > 0 || e.lacks != nil { // it has run on state that was not the true one
+	if len(e.needs)+len(e.lackedTimers) > 0 || e.lacks != nil || e.lacksAllTimers { // it has run on state that was not the true one
 		e.needs = append(e.needs, e.lacks...)
 	} else {
 		e.results = append(e.results, result{err: errOverdue, origin: e.origin, now: e.now})
@@ -301,6 +305,12 @@ func (u *unit) takeResults() bool {
 		u.heavy = e.lastWeight
 	}
 	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || e.cramped || len(e.needs) > 0)
+	for _, name := range e.lackedTimers {
+		u.lack(name)
+	}
+	if u.seek(); e.lacksAllTimers {
+		u.take(claimsTimers)
+	}
 	if u.noteCramped(e); !e.abandoned {
 		e.giveBack()
 	}

@@ -109,7 +109,7 @@ func (e *errand) Answer(question component.Stamp) { e.bear(e.answering(question)
 
 // SetLateness gives that of a timer's call, until the timer is set for another time.
 func (c *call) SetLateness(timer string, late record.Lateness) {
-	if t := c.unit.timers[timer]; t != nil && t.set && t.late != late && !c.unit.closesLoop {
+	if t := c.known(timer); t != nil && t.set && t.late != late && !c.unit.closesLoop {
 		c.timers = append(c.timers, timerUndo{t, t.setting, t.asked})
 		t.late = late
 	}
@@ -121,7 +121,7 @@ func (e *errand) SetLateness(timer string, late record.Lateness) {
 
 // MoveTimer is SetTimer for a timer that keeps its lateness.
 func (c *call) MoveTimer(name string, at time.Time) {
-	if t := c.unit.timers[name]; t != nil {
+	if t := c.known(name); t != nil {
 		was, late := t.due, t.lateness()
 		c.SetTimer(name, at)
 		t.late = late.Longer(time.Duration(t.due - was))
@@ -132,7 +132,7 @@ func (e *errand) MoveTimer(name string, at time.Time) { e.setTimer(name, at, tru
 
 // EndTimer cancels a timer, and says that what the call emits next has ended that wait.
 func (c *call) EndTimer(name string) {
-	if t := c.unit.timers[name]; t != nil {
+	if t := c.known(name); t != nil {
 		c.bear(c.released(t.lateness(), t.due))
 	}
 	c.CancelTimer(name)

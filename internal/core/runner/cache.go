@@ -16,7 +16,7 @@ type cache struct {
 	missing keytable.Missing
 }
 
-// fetch asks for the keys that a call has missed, if any.
+// fetch asks for the keys and timers that a call has missed, if any.
 func (u *unit) fetch() {
 	r := u.runner
 	if len(r.cache.missing.Keys) > 0 {
@@ -25,6 +25,7 @@ func (u *unit) fetch() {
 		r.Link.Fetch(u.index, r.cache.missing.Keys)
 	}
 	r.cache.missing = keytable.Missing{}
+	u.seek()
 }
 
 // Fetched answers Link.Fetch with some or all of the keys and their stored forms.

@@ -36,6 +36,8 @@ type call struct {
 	// missed is set once the call has read a key that is not here, and long once it has proved too long
 	// for the loop. Its results are then worthless.
 	missed, long bool
+	// lacksAllTimers is set if it has missed by asking for all of them.
+	lacksAllTimers bool
 	// timer names the one that it is for, if it is ringing.
 	timer string
 }
@@ -62,7 +64,7 @@ func (c *call) open(u *unit, origin *record.Origin) *call {
 	c.unit, c.found, c.missed, c.long = u, keytable.NoCell, false, false
 	c.begin(origin, c.runner.now)
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
-	c.lost, c.counts, c.rebirths = nil, false, c.rebirths[:0]
+	c.lost, c.counts, c.lacksAllTimers, c.rebirths = nil, false, false, c.rebirths[:0]
 	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
 	return c
 }
@@ -80,9 +82,12 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 		c.unit.long, c.missed = true, true
 	}
 	if c.missed || err != nil && c.unit.noteDefect(err) || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
-		c.undo()
+		if c.undo(); c.lacksAllTimers {
+			c.unit.take(claimsTimers)
+		}
 		return false
 	}
+	c.unit.readAhead = false
 	origin := c.unit.inTurn(c.origin)
 	if in != nil && in.overtakes() {
 		origin = origin.Passing()

@@ -11,7 +11,7 @@ import (
 
 // A call is the component.Context that a component works through on the loop.
 
-// These bound one component's timers and their names, which are kept in memory and read at each replan.
+// These bound one component's timers and their names, which are read at each replan.
 const (
 	maxTimers     = 1_000_000
 	maxTimerBytes = 64 << 20
@@ -93,11 +93,13 @@ func (c *call) find(key string) int32 {
 
 func (c *call) SetTimer(name string, at time.Time) {
 	checkKey(name)
-	switch u := c.unit; {
-	case u.timers[name] != nil, strings.HasPrefix(name, shape.Sequel) && !u.instance.Unchecked:
-	case len(u.timers) >= maxTimers:
+	switch u, known := c.unit, c.known(name) != nil; {
+	case u.edge != nil && u.timers[name] == nil:
+		return
+	case known, strings.HasPrefix(name, shape.Sequel) && !u.instance.Unchecked:
+	case len(u.timers)+u.left >= maxTimers:
 		refuse("the component is at the limit of %d timers", maxTimers)
-	case u.timerBytes+len(name) > maxTimerBytes:
+	case u.timerBytes+u.leftBytes+len(name) > maxTimerBytes:
 		refuse("the names of the component's timers are at the limit of %d MiB", maxTimerBytes>>20)
 	}
 	if t, due := c.unit.timer(name), unixNano(at); !t.set || t.asked != due {
@@ -106,7 +108,7 @@ func (c *call) SetTimer(name string, at time.Time) {
 }
 
 func (c *call) CancelTimer(name string) {
-	if t := c.unit.timers[name]; t != nil {
+	if t := c.known(name); t != nil {
 		c.setTimer(t, setting{})
 	}
 }
@@ -118,7 +120,7 @@ func (c *call) setTimer(t *timer, to setting) {
 	c.unit.pending.set(t, to)
 }
 
-func (c *call) Timer(name string) (time.Time, bool) { return c.unit.timerDue(name) }
+func (c *call) Timer(name string) (time.Time, bool) { return c.known(name).dueAt() }
 
 // CountMessage makes the value that a source is processing its last one, which a deploy hands to new readers.
 func (c *call) CountMessage() { c.counts = true }

@@ -67,6 +67,9 @@ type errand struct {
 	results []result
 	// needs holds the keys of the calls that it could not finish.
 	needs []string
+	// lackedTimers names the timers that they have missed, and lacksAllTimers is set if one has asked for all.
+	lackedTimers   []string
+	lacksAllTimers bool
 	// long is set if the last call would have been too long for the loop, and cramped if it was dropped for want of memory.
 	long, cramped bool
 	// Its results take weight bytes of memory, the last call's lastWeight, and it has granted of the hoard.
@@ -213,7 +216,7 @@ func (e *errand) attempt(n int) bool {
 		}
 		e.needs = append(e.needs, e.keys...)
 		e.lacks = nil
-		return len(e.needs) < lookAhead
+		return len(e.needs)+len(e.lackedTimers) < lookAhead && !e.lacksAllTimers
 	case e.lacksRoom():
 		e.drop()
 		e.cramped = true
@@ -422,7 +425,12 @@ func (e *errand) CancelTimer(name string) {
 
 func (e *errand) Timer(name string) (due time.Time, set bool) {
 	if n := e.timers[name]; n == 0 {
-		e.look(func(u *unit) { due, set = u.timerDue(name) })
+		e.look(func(u *unit) {
+			t := u.timers[name]
+			if due, set = t.dueAt(); t == nil && u.edge != nil {
+				e.missed, e.lackedTimers = true, append(e.lackedTimers, name)
+			}
+		})
 	} else if last := e.acts[n-1]; last.verb == sets {
 		return time.Unix(0, last.due), true
 	}

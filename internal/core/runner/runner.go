@@ -120,6 +120,7 @@ type Runner struct {
 	ordering
 	priming
 	paging
+	seekers
 	timerRoom
 	overseer
 	testator
@@ -184,6 +185,7 @@ func (r *Runner) Round(now int64) (calls int) {
 	r.dispatch()
 	r.resumeDeferred()
 	r.inquire()
+	r.tendTimers()
 	r.askForPage()
 	return calls
 }
@@ -254,6 +256,7 @@ func (r *Runner) Saved(steps, index uint64) {
 		r.unsaved = r.unsaved[1:]
 	}
 	r.savedIndex = index
+	r.tendTimers()
 }
 
 // Watch says whether all of a stream's values must be written, for a tap.

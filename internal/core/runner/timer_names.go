@@ -8,6 +8,10 @@ import (
 // A kind whose waits follow a variable moves them all. Timers gives it, in order, names that include those of all its timers.
 
 func (c *call) Timers() []string {
+	if c.unit.edge != nil {
+		c.missed, c.lacksAllTimers = true, !c.missed || c.lacksAllTimers
+		return nil
+	}
 	if c.long = c.long || len(c.unit.timers) > quickItems; c.long {
 		return nil // It is made again off the loop.
 	}
@@ -16,7 +20,13 @@ func (c *call) Timers() []string {
 
 func (e *errand) Timers() []string {
 	names := slices.Collect(maps.Keys(e.timers))
-	e.look(func(u *unit) { names = slices.AppendSeq(names, maps.Keys(u.timers)) })
+	e.look(func(u *unit) {
+		if u.edge == nil {
+			names = slices.AppendSeq(names, maps.Keys(u.timers))
+		} else {
+			e.missed, e.lacksAllTimers = true, !e.missed || e.lacksAllTimers
+		}
+	})
 	slices.Sort(names)
 	return slices.Compact(names)
 }

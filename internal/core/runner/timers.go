@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"strings"
@@ -33,7 +34,9 @@ type timer struct {
 	saved  savedTimer
 	stored bool
 	dirty  bool
-	slot   int // in the heap, plus one
+	// void is set if it only records that the log has none of that name.
+	void bool
+	slot int // in the heap, plus one
 }
 
 type setting struct {
@@ -54,6 +57,8 @@ func (u *unit) timer(name string) *timer {
 		}
 		t = &timer{unit: u, name: strings.Clone(name)}
 		u.timers[t.name], u.timerBytes = t, u.timerBytes+len(name)
+	} else if t.void {
+		t.void, u.left, u.leftBytes = false, u.left+1, u.leftBytes+len(name)
 	}
 	return t
 }
@@ -72,7 +77,7 @@ func (u *unit) corrected(saved int64, epoch uint64) int64 {
 	r := u.runner
 	due := TimerDue(u.instance.Processor, r.Clock, saved, epoch)
 	outdated := u.isDated() && due > r.planned && r.Plan.Zone != nil && epoch < r.Plan.Zone.Since
-	u.begun = u.begun && due == r.Clock.Corrected(saved, epoch) && !outdated
+	u.begun = u.begun && (u.hasRead || due == r.Clock.Corrected(saved, epoch) && !outdated)
 	return due
 }
 
@@ -85,14 +90,19 @@ func (u *unit) isDated() bool {
 func (r *Runner) withMargin(at int64) int64 { return unixNano(time.Unix(0, at).Add(r.Margin)) }
 
 func (u *unit) tidyTimer(t *timer) {
-	if !t.set && !t.stored && !t.dirty && u.timers[t.name] == t {
+	switch {
+	case t.set || t.stored || t.dirty || t.void || u.timers[t.name] != t:
+	case u.edge != nil:
+		t.void, u.left, u.leftBytes = true, u.left-1, u.leftBytes-len(t.name)
+	default:
 		delete(u.timers, t.name)
 		u.timerBytes -= len(t.name)
 	}
 }
 
-func (u *unit) timerDue(name string) (time.Time, bool) {
-	if t := u.timers[name]; t != nil && t.set {
+// dueAt is false for one that is nil, or not set.
+func (t *timer) dueAt() (time.Time, bool) {
+	if t != nil && t.set {
 		return time.Unix(0, t.due), true
 	}
 	return time.Time{}, false
@@ -186,6 +196,10 @@ func (u *unit) fire(alarm *ring, wake func(*call) error) bool {
 
 // fireHere fires a timer on the loop.
 func (u *unit) fireHere(t *timer, next *record.Origin) {
+	if t == u.edge {
+		u.take(rereadsTimers)
+		return
+	}
 	alarm := u.ringOf(t, &u.last, next)
 	if u.fire(&alarm, func(c *call) error { return guard(func() error { return u.wakeUp(c, alarm.name, alarm.due) }) }) {
 		return
@@ -200,7 +214,7 @@ func (u *unit) fireHere(t *timer, next *record.Origin) {
 func (u *unit) probeTimers(origin *record.Origin) {
 	r := u.runner
 	c := r.call.open(u, origin)
-	for n, idle := 0, 0; n < timersAhead && idle < idleProbes && len(u.pending) > 0 && c.bytes < stepBytes && r.work < r.turnEnd+2*turnSteps; n++ {
+	for n, idle := 0, 0; n < timersAhead && idle < idleProbes && len(u.pending) > 0 && u.pending[0] != u.edge && c.bytes < stepBytes && r.work < r.turnEnd+2*turnSteps; n++ {
 		t, known := u.pending[0], len(r.cache.missing.Keys)
 		due := t.due
 		c.now, c.evaluator.Spent = max(c.now, t.earliest()), 0
@@ -215,10 +229,8 @@ func (u *unit) probeTimers(origin *record.Origin) {
 	c.undo()
 }
 
-// timerHeap orders the timers that a unit has set by when they fire.
-type timerHeap []*timer
-
-func (h *timerHeap) set(t *timer, to setting) {
+// adopt gives a timer a setting, but not yet its place.
+func (t *timer) adopt(to setting) {
 	t.setting, t.firesAt = to, to.due
 	if r := t.unit.runner; !t.unit.live { // its wait counts from the leader's time for a value, which may have been sent later
 		t.firesAt = unixNano(time.Unix(0, to.due).Add(r.Margin + r.Slack))
@@ -227,7 +239,13 @@ func (h *timerHeap) set(t *timer, to setting) {
 	} else if to.due == t.inherited {
 		t.firesAt = r.withMargin(to.due)
 	}
-	switch {
+}
+
+// timerHeap orders the timers that a unit has set by when they fire.
+type timerHeap []*timer
+
+func (h *timerHeap) set(t *timer, to setting) {
+	switch t.adopt(to); {
 	case to.set && t.slot == 0:
 		heap.Push(h, t)
 	case to.set:
@@ -239,12 +257,13 @@ func (h *timerHeap) set(t *timer, to setting) {
 
 func (h timerHeap) Len() int { return len(h) }
 
-func (h timerHeap) Less(i, j int) bool {
-	a, b := h[i], h[j]
+func (h timerHeap) Less(i, j int) bool { return compareTimers(h[i], h[j]) < 0 }
+
+func compareTimers(a, b *timer) int {
 	if a.firesAt != b.firesAt {
-		return a.firesAt < b.firesAt
+		return cmp.Compare(a.firesAt, b.firesAt)
 	}
-	return a.name < b.name
+	return strings.Compare(a.name, b.name)
 }
 
 func (h timerHeap) Swap(i, j int) {

@@ -70,13 +70,13 @@ func (u *unit) noteRewrite() {
 func (u *unit) takeOverTimers(old *unit, alone bool) {
 	parts := int64(u.version - old.version)
 	known := len(old.turns) == 0 && (parts == 0 || parts == old.parts && old.runner.hasSaved(old.composedAt))
-	if !u.loading || !old.hasManyTimers() || old.parts < 0 || parts < old.fixedParts || parts > old.parts || !alone && !known {
+	if !u.loading || !old.hasManyTimers() || old.edge != nil || old.parts < 0 || parts < old.fixedParts || parts > old.parts || !alone && !known {
 		return
 	}
 	if u.forerunner == nil {
 		old.abandon()
 	}
-	u.timers, u.timerBytes, u.lastLoaded, u.lacksPages = old.timers, old.timerBytes, old.lastLoaded, old.lacksPages
+	u.timers, u.timerBytes, u.loadFrom, u.lacksPages = old.timers, old.timerBytes, old.loadFrom, old.lacksPages
 	u.unsorted = slices.Concat([]*timer(old.pending), old.unsorted)
 	for _, rewrite := range slices.Backward(old.rewrites) {
 		if rewrite.part <= parts {

@@ -19,40 +19,53 @@ type paging struct {
 	pagedAt               int64
 }
 
-// readTimers takes a page.
+// readTimers takes the answer to askForPage, or the page of a start.
 func (r *Runner) readTimers(in *wire.Reader) bool {
+	read := r.readPage
+	if r.awaitsPage && r.sought {
+		read = r.readLookup
+	}
+	r.awaitsPage = false
+	ok := read(in)
+	r.tendTimers()
+	r.reviewPaging()
+	return ok
+}
+
+func (r *Runner) readPage(in *wire.Reader) bool {
 	for in.More() {
 		u, more := r.unit(in.Small()), in.Bool()
 		if u == nil {
 			return false
 		}
-		wanted := u.wantsPage()
-		for range in.Count() {
-			name, stored := wire.View(in.Bytes()), wire.NewReader(in.Bytes())
-			if wanted {
+		wanted, name, count := u.wantsPage(), "", in.Count()
+		for range count {
+			name = wire.View(in.Bytes())
+			if stored := wire.NewReader(in.Bytes()); wanted {
 				u.inheritTimer(name, &stored)
 			}
 		}
 		if wanted && !more {
 			u.endLoading()
+		} else if wanted && count > 0 {
+			u.loadFrom = name + "\x00"
 		}
 		u.countTimers()
 	}
-	r.awaitsPage = false
-	r.reviewPaging()
 	return in.Err() == nil
 }
 
-func (u *unit) wantsPage() bool { return u != nil && u.loading && len(u.unsorted) == 0 && !u.halted }
+func (u *unit) wantsPage() bool { return u != nil && u.loading && len(u.unsorted) == 0 }
 
 func (u *unit) endLoading() {
-	u.loading, u.lacksPages, u.lastLoaded = false, false, nil
+	u.loading, u.lacksPages, u.loadFrom, u.hasRead = false, false, "", true
 	u.begun = u.begun || !u.hasFirstCall()
 	u.runner.wake(u)
 }
 
 func (r *Runner) reviewPaging() {
-	r.wantsPage = slices.ContainsFunc(r.units, func(u *unit) bool { return u.maySort() || u.wantsPage() && !r.awaitsPage })
+	r.wantsPage = len(r.seeking) > 0 && !r.awaitsPage ||
+		slices.ContainsFunc(r.units, func(u *unit) bool { return u.maySort() || u.wantsPage() && !r.awaitsPage })
 }
 
 // askForPage ends a round.
@@ -67,38 +80,52 @@ func (r *Runner) askForPage() {
 		r.units[c].countTimers()
 		return
 	}
+	r.awaitsPage = true
+	if r.sought = len(r.seeking) > 0 && (!r.sought || !slices.ContainsFunc(r.units, (*unit).wantsPage)); r.sought {
+		r.lookUp()
+		return
+	}
 	question := wire.AppendUints(nil, briefing.AboutTimers)
 	for _, u := range r.units {
-		if !u.wantsPage() {
-			continue
+		if u.wantsPage() {
+			question = wire.AppendBytes(wire.AppendUints(question, uint64(u.index)), u.loadFrom)
 		}
-		var from string
-		if u.lastLoaded != nil {
-			from = u.lastLoaded.name + "\x00"
-		}
-		question = wire.AppendBytes(wire.AppendUints(question, uint64(u.index)), from)
 	}
-	r.awaitsPage = true
 	r.Link.Ask(question)
 }
 
+// inheritTimer leaves one in the log that is not before the unit's edge.
 func (u *unit) inheritTimer(name string, stored *wire.Reader) {
+	read := timer{unit: u, name: name}
+	if read.readSaved(stored); u.edge != nil {
+		if read.adopt(read.asSaved()); compareTimers(&read, u.edge) >= 0 {
+			u.left, u.leftBytes = u.left+1, u.leftBytes+len(name)
+			return
+		}
+	}
 	t := u.timer(name)
-	t.stored, t.saved, u.lastLoaded = true, saveTimer(stored.Int(), stored.Uint(), readLateness(stored)), t
+	t.stored, t.saved = true, read.saved
 	u.placeTimer(t)
 }
 
+func (t *timer) readSaved(stored *wire.Reader) {
+	t.stored, t.saved = true, saveTimer(stored.Int(), stored.Uint(), readLateness(stored))
+}
+
 // placeTimer sets a timer as an earlier epoch has saved it.
-func (u *unit) placeTimer(t *timer) {
+func (u *unit) placeTimer(t *timer) { u.pending.set(t, t.asSaved()) }
+
+// asSaved works out that setting.
+func (t *timer) asSaved() setting {
 	var late record.Lateness
 	if t.saved.late != nil {
 		late = *t.saved.late
 	}
-	t.asked, t.inherited = t.saved.due, u.corrected(t.saved.due, t.saved.epoch)
+	t.asked, t.inherited = t.saved.due, t.unit.corrected(t.saved.due, t.saved.epoch)
 	if end, fromBefore := late.End(); fromBefore {
-		t.inherited = u.runner.Clock.Corrected(end.At, end.Epoch)
+		t.inherited = t.unit.runner.Clock.Corrected(end.At, end.Epoch)
 	}
-	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late})
+	return setting{due: t.inherited, order: t.inherited, set: true, late: late}
 }
 
 // checkDue takes a step if the leader does not know the first timer, or expects it at quite another time, since others wait for that.

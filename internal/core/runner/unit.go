@@ -57,9 +57,11 @@ type unit struct {
 	timerBytes int // of their names
 	// timersHeld is their memory, as the Runner's sum has it.
 	timersHeld int64
-	// lastLoaded is the last that came, while it is loading.
-	lastLoaded *timer
-	savedDue   int64
+	// loadFrom is the name with which its next page begins. hasRead is set once it has been through all its pages.
+	loadFrom string
+	hasRead  bool
+	remainder
+	savedDue int64
 	timerEstate
 	meter tracer.Meter // of the calls that take no value
 	absence
@@ -95,8 +97,9 @@ type turnState struct {
 	loading, listing bool
 	// cramped is set while its next call needs more memory than the host allows.
 	cramped bool
-	// halted is set while the host has no room for timers, and isOusted if this unit's are to go.
-	halted, isOusted bool
+	// seeking is set while timers that it has named are on their way, and readAhead from then until a call has used them.
+	seeking, readAhead bool
+	chore              chore
 	// checksDue is set until it has held its first timer against savedDue.
 	checksDue bool
 	// signed is set until it has looked for state under a zero with a sign.
@@ -125,7 +128,8 @@ func (r *Runner) readsALiveJoin(c int) bool {
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
 
 func (u *unit) mayRun() bool {
-	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing && !u.cramped && !u.halted
+	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing && !u.cramped && !u.seeking &&
+		(u.chore == noChore || u.errand != nil)
 }
 
 // turn takes values and due timers: turnSteps' worth, and share bytes for each inlet, of those that are fed.

@@ -56,9 +56,9 @@ func (w *Worker) stepCredit() int {
 	return size
 }
 
-// awaitSteps asks for news once half the credit is used. At ordinary rates that never happens.
+// awaitSteps asks for news once half the credit is used, or the runner waits for that. At ordinary rates that never happens.
 func (w *Worker) awaitSteps() {
-	if s := &w.steps; s.awaited <= s.saved && len(s.unsaved) > 0 && 2*s.bytes >= w.stepCredit() {
+	if s := &w.steps; s.awaited <= s.saved && len(s.unsaved) > 0 && (2*s.bytes >= w.stepCredit() || w.runner.AwaitsSaves()) {
 		s.awaited = s.saved + uint64(len(s.unsaved))
 		w.leaderStream.PutUints(msg.UpAwaitSteps, w.plan.Epoch, s.awaited)
 	}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -9,15 +8,17 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // timerRoom is what the host leaves for the Body's timers. Like a cramp, it outlasts each runner.
 type timerRoom struct {
 	held, most int64
-	// ousted has the components of one program, by name, whose timers did not fit under that allowance.
-	program   ident.Hash
-	allowance int64
-	ousted    map[string]ouster
+	// ousted has the components of one program, by name, that had a call for more timers than fit.
+	program ident.Hash
+	ousted  map[string]ouster
+	// followed has, for each of those, the members that it has run on since, and that it has had a new try after.
+	followed map[string][]view.MemberID
 }
 
 type ouster struct {
@@ -25,13 +26,13 @@ type ouster struct {
 	reason string
 }
 
-// drawForTimers tells the host what they take, and the runner what they may. It reports whether all are counted.
-func (w *Worker) drawForTimers() (complete bool) {
+// drawForTimers tells the host what they take, and the runner what they may.
+func (w *Worker) drawForTimers() {
 	t, condition := &w.timers, &w.member.Condition
 	if w.runner != nil {
-		t.held, complete = w.runner.TimerBytes()
-	} else if (t.held > 0 || len(t.ousted) > 0) && !w.member.View().Plan.Employs(w.member.Self) { // Until then the Estate has them.
-		t.held, complete = 0, true
+		t.held = w.runner.TimerBytes()
+	} else if t.held > 0 && !w.member.View().Plan.Employs(w.member.Self) { // Until then the Estate has them.
+		t.held = 0
 	}
 	if t.most = math.MaxInt64; condition.Draw != nil {
 		t.most = condition.Draw.Hold(t.held)
@@ -41,27 +42,22 @@ func (w *Worker) drawForTimers() (complete bool) {
 	}
 	if w.runner != nil {
 		w.runner.SetTimerRoom(t.most)
+		w.awaitSteps()
 	}
-	return complete
 }
 
-// reviewTimers reports whether other components are ousted than before. One gets a new try in another program, with a larger
-// allowance, or once its timers fit. A try that fails has found a need greater than the room, so one of the two must change before the next.
+// reviewTimers reports whether other components are ousted than before. One gets a new try in another program, with room for its call,
+// or once another member has had it, which may have made that call. Each member counts once, so two small ones do not pass it to and fro.
 func (w *Worker) reviewTimers() (changed bool) {
-	t, program, complete := &w.timers, w.member.Program(), w.drawForTimers()
-	allowance := cmp.Or(w.member.Condition.TimerBytes, math.MaxInt64)
-	if len(t.ousted) > 0 && (program == nil || program.Hash != t.program || allowance > t.allowance) {
-		t.ousted, changed = nil, true
+	t, program := &w.timers, w.member.Program()
+	if w.drawForTimers(); t.followed != nil && (program == nil || program.Hash != t.program) {
+		t.ousted, t.followed, changed = nil, nil, len(t.ousted) > 0
 	}
-	if len(t.ousted) > 0 && complete {
-		free := t.most - t.held
-		for _, name := range slices.Sorted(maps.Keys(t.ousted)) {
-			if need := w.timersNeed(t.ousted[name].Ousted); need <= free {
-				delete(t.ousted, name)
-				free, changed = free-need, true
-			}
-		}
-	}
+	maps.DeleteFunc(t.ousted, func(name string, o ouster) bool {
+		ends := o.Bytes <= t.most || w.follow(name, o.Component)
+		changed = changed || ends
+		return ends
+	})
 	if w.runner == nil || program == nil || program.Hash != w.plan.Program {
 		return changed
 	}
@@ -70,29 +66,32 @@ func (w *Worker) reviewTimers() (changed bool) {
 		if _, known := t.ousted[name]; known {
 			continue
 		}
-		if t.ousted == nil {
-			t.ousted = map[string]ouster{}
+		if t.followed == nil {
+			t.program, t.ousted, t.followed = program.Hash, map[string]ouster{}, map[string][]view.MemberID{}
 		}
-		t.program, t.allowance = program.Hash, allowance
 		t.ousted[name], changed = ouster{o, w.lacksTimerRoom()}, true
 	}
 	return changed
 }
 
-// timersNeed is the memory for the timers that a component has saved. Without a ledger that has reached the plan, it is what it had here.
-func (w *Worker) timersNeed(o runner.Ousted) int64 {
-	saved := w.member.Saved()
-	if saved == nil || saved.Graph == nil || saved.Graph.Hash != w.timers.program || saved.View.Plan.Epoch < w.member.View().Plan.Epoch {
-		return o.Bytes
+// follow reports whether a component that was ousted is on a member that it has not had a try after.
+func (w *Worker) follow(name string, c int) bool {
+	t, plan := &w.timers, &w.member.View().Plan
+	if plan.Program != t.program || w.plan != nil && w.plan.Epoch > plan.Epoch {
+		return false
 	}
-	account := &saved.Accounts[o.Component]
-	return o.BytesOf(account.Timers, account.Bytes)
+	host, placed := plan.HostOf(c)
+	if !placed || host.Member == w.member.Self.Member || slices.Contains(t.followed[name], host.Member) {
+		return false
+	}
+	t.followed[name] = append(t.followed[name], host.Member)
+	return true
 }
 
 func (w *Worker) lacksTimerRoom() string {
 	most := w.timers.most
 	if most == w.member.Condition.TimerBytes {
-		return fmt.Sprintf("the Body's timers need more than the %d MiB that this host allows it (`bodyline allow memory`)", most>>20)
+		return fmt.Sprintf("to move all its timers needs more than the %d MiB that this host allows the Body (`bodyline allow memory`)", most>>20)
 	}
-	return fmt.Sprintf("the Body's timers need more than the %d MiB that this host's memory has room for", most>>20)
+	return fmt.Sprintf("to move all its timers needs more than the %d MiB that this host's memory has room for", most>>20)
 }
