@@ -43,8 +43,8 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 
 ## What it does not hide
 
-- A removed member knows the others' passes, so together with the holder it can forge an envelope, and with that entries or a view. So could a holder that was once readable.
-  That is an open bug, and `TestARemovedMemberCannotSealAViewForTheBlindHolderToPassOn` is marked to fail. The two can also confirm a guess at a large value from before the removal, which that member could read anyway.
+- A removed member knows the others' passes, so together with the holder it can forge an envelope, until a [countersign](countersigns.md) has been drawn. So could a holder that was once readable.
+  The two can also confirm a guess at a large value from before the removal, which that member could read anyway.
 - A backup key has no pass. Like any file of `age`, a copy that opens with one does not prove who made it, and the holder could hand over an older one.
 - The holder sees each blob's size, which blobs are equal, and about when each goes out of use.
 - A converted holder deletes its readable rows and files, but the store's log and tables are shared among all its Bodies, and keep dead bytes until they are reused. Its operator could have copied them at any time, so nothing was built to scrub them. Deleting the host's `data/` does it.
@@ -69,7 +69,7 @@ The passes are not renewed. These designs were only argued:
 | Require that proof of views alone | It would pass the marked test and close nothing, since a forged entry can let the member back in just as well. |
 | The leader signs each envelope, and a member refuses a signer that it knows to be removed | A member can know of the removal from a view while its log still lacks entries that the removed member sealed as a rightful leader. It must take those, so the signature needs a bound in the log that a view can carry. |
 
-So the bug stays. Each whole design changes which entries a member may fetch, where a mistake leaves a home without a leader when the remote holder is all that it has.
+So the bug stayed until version 7, whose [countersigns](countersigns.md) are the second design. Each whole design changes which entries a member may fetch, where a mistake leaves a home without a leader when the remote holder is all that it has.
 None can protect a member that has slept since before the removal, since all that it trusts is what the removed member knew too.
 
 ## Evidence

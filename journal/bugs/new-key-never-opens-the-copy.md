@@ -13,3 +13,7 @@
 **Cost.** The leader cannot tell which envelopes are still in use. So a holder that has hoarded old data can have its keys wrapped too, and whoever has a present backup key could then read that data with the holder's help. Any member of that time already could.
 
 **Test.** `TestANewReaderOpensACopyThatGetsNoBase` fails without the exchange.
+
+**Two gaps.** Another tester found that the exchange never began for a copy that had been paused since before the last election, nor for a moved disk during its refill. `status` named the new key, and only the old one restored.
+The leader learns whom the base is for from answers to appends, and a paused copy got none. It now gets an empty one. A disk that starts over said that it had no base, and forgot its keys; it now keeps those, and they are wrapped again too.
+All three cases of `TestANewReaderOpensACopyThatGetsNoEntries` fail without that.

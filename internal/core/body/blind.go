@@ -41,8 +41,10 @@ func (m *Member) legible(v *view.View) *view.View {
 	if !v.Outlined {
 		return v
 	}
-	whole, err := blind.Open(v, seal.NewRing(v.Body, m.local.Opener))
-	if err != nil { // It was sealed before this member had a key, or after it had left.
+	ring := seal.NewRing(v.Body, m.local.Opener)
+	ring.Require(m.View().Countersign())
+	whole, err := blind.Open(v, ring)
+	if err != nil { // It was sealed before this member had a key, after it had left, or by another that has.
 		return nil
 	}
 	return whole

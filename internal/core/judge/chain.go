@@ -54,7 +54,7 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	case c.Join != nil:
 		rejection = applyJoin(&next, c.Join, b.Time)
 	case c.Update != nil:
-		rejection = applyUpdate(&next, withSeals(*c.Update, program))
+		rejection = applyUpdate(&next, WithSeals(*c.Update, program))
 	case c.Retire != nil:
 		if rejection = applyRetire(&next, c.Retire); rejection == nil && c.Retire.Ending != nil {
 			rejection = b.endIssuer(&next, view.Issuer{Member: next.MemberByName(c.Retire.Name).ID}, c.Retire.Ending)

@@ -141,6 +141,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if !update.BlobSecret.IsZero() && (member.BlobSecret.IsZero() || member.SecretExposed) {
 		member.BlobSecret, member.SecretExposed = update.BlobSecret, false
 	}
+	if !update.Countersign.IsZero() {
+		v.Countersigns = append(slices.Clone(v.Countersigns[max(0, len(v.Countersigns)+1-view.MaxFormer):]), update.Countersign)
+	}
 	member.Router = cmp.Or(record.Clip(update.Router), member.Router)
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]

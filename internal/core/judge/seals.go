@@ -13,6 +13,10 @@ func hideSeals(update record.Update) (shown *record.Update, beside []byte) {
 		beside = slices.Clone(update.BlobSecret[:])
 		update.BlobSecret = ident.Sum(beside)
 	}
+	if !update.Countersign.IsZero() {
+		beside = append(beside, update.Countersign[:]...)
+		update.Countersign = ident.Sum(update.Countersign[:])
+	}
 	if update.SealKey != nil {
 		hash := ident.Sum(update.SealKey)
 		beside, update.SealKey = append(beside, update.SealKey...), hash[:]
@@ -20,10 +24,13 @@ func hideSeals(update record.Update) (shown *record.Update, beside []byte) {
 	return &update, beside
 }
 
-// withSeals undoes hideSeals.
-func withSeals(update record.Update, beside []byte) *record.Update {
+// WithSeals gives an update of the log the secrets that ReadCommand found beside it.
+func WithSeals(update record.Update, beside []byte) *record.Update {
 	if !update.BlobSecret.IsZero() {
 		beside = beside[copy(update.BlobSecret[:], beside):]
+	}
+	if !update.Countersign.IsZero() {
+		beside = beside[copy(update.Countersign[:], beside):]
 	}
 	if update.SealKey != nil {
 		update.SealKey = slices.Clone(beside)

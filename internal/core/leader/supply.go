@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // shelfItem is a msg.UpShelf that waits for Supply.
@@ -49,13 +50,29 @@ func (l *Leader) Supply(home *depot.Home, ownMissing msg.Missing) {
 	}
 }
 
-// drawBlobSecret gives a blind holder's blobs their secret. That is drawn only now, since a holder that could read has seen all before.
-// After a removal it is drawn again, once the member that has gone can no longer see it.
-func (l *Leader) drawBlobSecret() {
-	for _, member := range l.speculative.View.Members {
-		if member.Blind && (member.BlobSecret.IsZero() || member.SecretExposed) {
-			secret := ident.Hash(seal.DrawSecret(l.member.Env.Random))
-			l.decide(record.Command{Update: &record.Update{Name: member.Name, BlobSecret: secret}}, nil)
+// drawSecrets gives a blind holder's blobs their secret, and the home its countersign. They are drawn only now, since a holder
+// that could read has seen all before. After a removal they are drawn again, once the member that has gone can no longer see them.
+func (l *Leader) drawSecrets() {
+	v := l.speculative.View
+	draw := func() ident.Hash { return ident.Hash(seal.DrawSecret(l.member.Env.Random)) }
+	for _, member := range v.Members {
+		due, countersigns := member.BlobSecret.IsZero() || member.SecretExposed, v.Version >= view.CountersignVersion
+		if !member.Blind || !due && (!countersigns || len(v.Countersigns) > 0) {
+			continue
 		}
+		update := &record.Update{Name: member.Name}
+		if due {
+			update.BlobSecret = draw()
+		}
+		if countersigns {
+			update.Countersign = draw()
+		}
+		l.decideAudience(record.Command{Update: update})
 	}
+}
+
+// decideAudience is decide for a command that changes how the entries after it must be sealed.
+func (l *Leader) decideAudience(command record.Command) {
+	l.member.Replica.SealAfter(command)
+	l.decide(command, nil)
 }

@@ -176,6 +176,8 @@ type Update struct {
 	Router string `json:"router,omitempty" since:"6"`
 	// BlobSecret comes from the leader, for a blind member that has none, or whose secret is exposed.
 	BlobSecret ident.Hash `json:"blob_secret,omitzero" since:"6"`
+	// Countersign comes with that, or alone if the Body has none. It joins the view's.
+	Countersign ident.Hash `json:"countersign,omitzero" since:"7"`
 	// Restarting comes from the member itself: the boot that it is about to end for an upgrade, or 0 if it stays after all.
 	Restarting *uint64 `json:"restarting,omitempty" since:"5"`
 	// Trying does too: the release that it is about to try, or nothing once that trial is over.
@@ -272,7 +274,7 @@ func (c *Command) Continues() bool {
 // LeaderOnly reports whether a command is one that no member may ask for.
 func (c *Command) LeaderOnly() bool {
 	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0 || c.Raise != 0 || c.Legacy != nil ||
-		c.Update != nil && c.Update.Blind
+		c.Update != nil && (c.Update.Blind || !c.Update.Countersign.IsZero())
 }
 
 // Expiry lets go of the values of one Flow, up to Through.

@@ -77,14 +77,16 @@ func (r *Replica) TakeBlind(replicaID uint64) { r.take(replicaID, blindAndEmpty)
 // keptLogSince is the first version in which an empty blind replica may have the entries of an earlier one on its disk.
 const keptLogSince version.Number = 7
 
-// hasCopyToKeep reports whether the disk has a sealed copy that can stay for SalvageSealed when the replica starts over.
+// inheritCopy notes whether the disk has a sealed copy that can stay for SalvageSealed when the replica starts over, and its keys.
 // Raft never sees its log again. No log has an entry 1, so a base comes before any other entry, and that resets it.
-func (r *Replica) hasCopyToKeep() bool {
+func (r *Replica) inheritCopy() {
 	if !r.Blind() || r.meta.standing == Damaged {
-		return false
+		return
 	}
 	v, err := readVault(r.Storage.State, &meta{blindness: blindWithBase, area: r.meta.area}, nil)
-	return err == nil && v.outline.Version >= keptLogSince
+	if err == nil && v.outline.Version >= keptLogSince {
+		r.vault.inherited, r.vault.envelopes = true, v.envelopes
+	}
 }
 
 // SavedView is the view of the replica's own data: its ledger's, or a blind one's outline. It may be nil.

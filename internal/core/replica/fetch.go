@@ -70,9 +70,8 @@ func (r *Replica) Fetch(body ident.Body, from uint64, end Position) (next time.D
 		failure, f.piece = r.takePiece(f), nil
 	}
 	if !f.storing && now >= f.askAt && r.End().Before(end) {
-		if f.end = r.End(); f.shared.Index < r.meta.commit {
-			f.shared.Index = r.meta.commit
-			f.shared.Term, _ = r.log.Term(r.meta.commit)
+		if f.end = r.End(); f.shared.Index < r.settled().Index {
+			f.shared = r.settled()
 		}
 		if f.patience != 0 {
 			f.bytes = max(f.bytes/2, 1)
@@ -101,6 +100,7 @@ func (r *Replica) takePiece(f *fetch) error {
 	in := wire.NewReader(f.piece)
 	kind, end := in.Uint(), readPosition(&in)
 	f.theirTerm = in.Uint()
+	r.requireCountersign(f.ring)
 	for range in.Count() {
 		if err := f.ring.Add(in.Bytes()); err != nil {
 			return err

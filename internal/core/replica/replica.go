@@ -146,7 +146,8 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 			return err
 		}
 		if r.meta.blindness == blindAndEmpty { // Any entries are those of the replica before, and go with its base.
-			extents, r.vault.inherited = nil, r.hasCopyToKeep()
+			extents = nil
+			r.inheritCopy()
 		}
 	} else if r.meta.hasState {
 		if r.ledger, err = ledger.OpenUpTo(cmp.Or(r.Newest, version.Newest), r.Storage.State, r.meta.area); err != nil {
@@ -306,7 +307,9 @@ func (r *Replica) Take(replicaID uint64) { r.take(replicaID, sighted) }
 
 func (r *Replica) take(replicaID uint64, blindness blindness) {
 	r.halt()
-	r.vault.inherited = blindness == blindAndEmpty && r.hasCopyToKeep()
+	if blindness == blindAndEmpty {
+		r.inheritCopy()
+	}
 	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
 	r.meta.blindness = blindness

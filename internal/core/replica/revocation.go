@@ -88,7 +88,10 @@ func chainRecords(kind pb.EntryType, entry []byte) (commands []record.Command, _
 	}
 	_, _, records := record.ReadEntry(entry)
 	for rec := range records {
-		if command, _, _, err := judge.ReadCommand(rec); err == nil && command.Continues() {
+		if command, _, beside, err := judge.ReadCommand(rec); err == nil && command.Continues() {
+			if command.Update != nil {
+				command.Update = judge.WithSeals(*command.Update, beside)
+			}
 			commands = append(commands, command)
 		}
 	}

@@ -22,7 +22,7 @@ const (
 // beginRewrap starts over after each cover, while the blind replica's base is for other readers.
 func (r *Replica) beginRewrap() {
 	s := &r.sealing
-	if !s.rewrapping && s.stock.base != 0 && s.stock.audience != s.audience && r.ledger.View.Version >= rewrapVersion {
+	if !s.rewrapping && (s.stock.base != 0 || s.stock.inherited) && s.stock.audience != s.audience && r.ledger.View.Version >= rewrapVersion {
 		s.rewrapping = true
 		r.Owner.SendTo(s.to, r.rewrapMessage(0), false)
 	}
@@ -79,7 +79,7 @@ func (r *Replica) receiveEnvelopes(from uint64, in *wire.Reader) {
 	for i := 0; i < rewrapsAtOnce && in.More(); i++ {
 		envelope := seal.Envelope(in.Bytes())
 		last, _ = envelope.ID()
-		if envelope, err := seal.Rewrap(s.view.Body, envelope, r.Opener, seal.AudienceOf(s.view)); err == nil {
+		if envelope, err := seal.Rewrap(r.ledger.View.Body, envelope, r.Opener, s.readers); err == nil {
 			renewed = wire.AppendBytes(renewed, []byte(envelope))
 		}
 	}

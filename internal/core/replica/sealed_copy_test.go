@@ -183,3 +183,40 @@ func TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt(t *testing.T)
 		t.Fatalf("the log ends at %v, after a base at %v", r.Last(), r.Base())
 	}
 }
+
+// See journal/bugs/new-key-never-opens-the-copy.md.
+func TestANewReaderOpensACopyThatGetsNoEntries(t *testing.T) {
+	for name, prepare := range map[string]func(*trio){
+		"paused since before an election": func(c *trio) {
+			c.at(laptop).Pauses = func(uint64) bool { return true }
+			c.elect(laptop, between(server, laptop))
+		},
+		"paused, and behind the log": func(c *trio) {
+			r := c.at(laptop)
+			r.Pauses = func(uint64) bool { return true }
+			c.elect(laptop, between(server, laptop))
+			c.propose(laptop)
+			c.run(between(server, laptop))
+			r.log.trim(r.Ledger().Index)
+		},
+		"being refilled": func(c *trio) {
+			c.at(coop).TakeBlind(coop)
+			c.run(between(0, 0))
+			c.at(coop).Start()
+			c.elect(laptop, between(server, laptop))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, heir := newTrioAt(t, rewrapVersion), openerOf(9)
+			c.now += commitDelay
+			c.run(everything)
+			prepare(c)
+			c.propose(laptop, c.at(laptop).Ledger().Encode(record.Command{Update: &record.Update{Name: "server", SealKey: heir.Reader()}}))
+			c.run(func(_, _ uint64, message []byte) bool { return message[0] != kindBasePart })
+			copied, err := SalvageSealed(c.at(coop).Storage)
+			testkit.Must(t, err)
+			defer copied.Close()
+			testkit.Must(t, unsealWith(copied, heir))
+		})
+	}
+}

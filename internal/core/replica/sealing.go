@@ -33,12 +33,14 @@ func (s *Seals) paused(replicaID uint64) bool { return s.Pauses != nil && s.Paus
 
 // sealing is a leader's side of a blind replica. Entries are sealed only as they are sent, so the disks at home know nothing of it.
 type sealing struct {
-	// key is for the audience of view. Its order is its term, and its number in that.
+	// key is for readers, as of view and ahead. Its order is its term, and its number in that.
 	key      *seal.Key
 	envelope seal.Envelope
 	order    Position
+	readers  seal.Audience
 	view     *view.View
-	// audience is the fingerprint of that.
+	ahead    unapplied
+	// audience is the fingerprint of the readers.
 	audience uint64
 	// No entry past floor has been sent under an earlier key, and none past sent under any.
 	floor, sent uint64
@@ -96,10 +98,12 @@ func fingerprint(a seal.Audience) uint64 {
 // cover makes sure that a blind replica is sent the present key and view ahead of whatever follows. A key lasts one term and one audience.
 func (r *Replica) cover(to uint64) {
 	s, v := &r.sealing, r.ledger.View
-	if s.key == nil || s.view != v && !seal.AudienceOf(v).Equal(seal.AudienceOf(s.view)) {
-		s.key, s.envelope = seal.Draw(v.Body, seal.AudienceOf(v), r.Random)
-		s.order, s.audience = Position{s.order.Index + 1, r.leading}, fingerprint(seal.AudienceOf(v))
-		s.floor = max(r.End().Index, s.sent)
+	if s.view != v {
+		if readers := s.ahead.audience(v); s.key == nil || !readers.Equal(s.readers) {
+			s.key, s.envelope = seal.Draw(v.Body, readers, r.Random)
+			s.order, s.readers, s.audience = Position{s.order.Index + 1, r.leading}, readers, fingerprint(readers)
+			s.floor = max(r.End().Index, s.sent)
+		}
 	}
 	if s.view = v; s.to != to {
 		s.to, s.toldKey, s.stock = to, nil, stock{}
@@ -117,14 +121,20 @@ func (r *Replica) cover(to uint64) {
 
 // transmitSealed sends an append to a blind replica. Each entry shows only whether it may change the voters, which a keeper of farewells must know.
 func (r *Replica) transmitSealed(m *pb.Message, size int) {
-	if r.leading != m.GetTerm() || r.paused(m.GetTo()) || r.awaitsBase(m) {
+	if r.leading != m.GetTerm() || r.awaitsBase(m) || !r.readUnapplied() {
 		return
 	}
 	r.cover(m.GetTo())
-	s := &r.sealing
+	s, entries := &r.sealing, m.Entries
+	if r.paused(m.GetTo()) {
+		if s.stock.told {
+			return
+		}
+		entries = nil // Its answer says whether its keys must be wrapped again.
+	}
 	sealed := &pb.Message{Type: m.Type, To: m.To, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}
 	var plain []byte
-	for _, entry := range m.Entries {
+	for _, entry := range entries {
 		plain = append(append(plain[:0], byte(entry.GetType())), entry.Data...)
 		data := wire.AppendBool(make([]byte, 0, 1+seal.Overhead+len(plain)), entry.GetType() == pb.EntryConfChangeV2 && changesVoters(entry))
 		data = s.key.Seal(data, seal.Entry(entry.GetIndex(), entry.GetTerm()), plain)

@@ -38,8 +38,8 @@ func (r *Replica) Skim(v *view.View, from uint64, end Position) (_ []judge.Revoc
 		return nil, false
 	}
 	if r.skim == nil || r.skim.from != from {
-		term, _ := r.log.Term(r.meta.commit) // With any other, the blind replica sends no entries.
-		r.skim = &skim{from: from, ring: seal.NewRing(v.Body, r.Opener), at: Position{r.meta.commit, term}}
+		r.skim = &skim{from: from, ring: seal.NewRing(v.Body, r.Opener), at: r.settled()}
+		r.requireCountersign(r.skim.ring)
 	}
 	s, now := r.skim, r.Owner.Now()
 	if s.piece != nil && s.read() != nil {

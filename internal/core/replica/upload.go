@@ -118,7 +118,10 @@ func (r *Replica) needBase(to uint64) {
 	switch {
 	case r.sealing.upload != nil:
 	case !r.takesBase(to) || r.postpones(to) || !r.mayCopy():
-		r.node.ReportSnapshot(to, raft.SnapshotFailure)
+		if r.node.ReportSnapshot(to, raft.SnapshotFailure); r.Owner.Reaches(to) && r.paused(to) {
+			last := r.Last()
+			r.transmitSealed(&pb.Message{Type: pb.MsgApp.Enum(), To: &to, Term: new(r.leading), Index: &last.Index, LogTerm: &last.Term}, 64)
+		}
 	default:
 		r.beginUpload(to)
 		if !slices.Contains(r.shortcuts, to) {

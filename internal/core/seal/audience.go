@@ -6,6 +6,7 @@ import (
 	"crypto/hpke"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -43,11 +44,13 @@ type Audience struct {
 	Members [][]byte
 	// Recipients are public keys of age.
 	Recipients []string
+	// Countersigns are the secrets of which the envelope proves that its maker knows them; see Ring.Require.
+	Countersigns []ident.Hash
 }
 
 // AudienceOf returns the members at home that have given a Reader, and the backup keys.
 func AudienceOf(v *view.View) Audience {
-	audience := Audience{Recipients: v.BackupKeys()}
+	audience := Audience{Recipients: v.BackupKeys(), Countersigns: v.Countersigns}
 	for i := range v.Members {
 		if m := &v.Members[i]; m.SealKey != nil && !m.Remote {
 			audience.Members = append(audience.Members, m.SealKey)
@@ -71,5 +74,7 @@ func (a Audience) Covers(b Audience) bool {
 	return true
 }
 
-// Equal reports whether both are the same, in any order.
-func (a Audience) Equal(b Audience) bool { return a.Covers(b) && b.Covers(a) }
+// Equal reports whether both have the same countersigns, and the same readers in any order.
+func (a Audience) Equal(b Audience) bool {
+	return a.Covers(b) && b.Covers(a) && slices.Equal(a.Countersigns, b.Countersigns)
+}

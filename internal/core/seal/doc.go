@@ -11,5 +11,6 @@
 // The caller's duties:
 //   - Draw a new Key in each term, and whenever the Audience changes.
 //   - Have an Envelope synced before anything that its key has sealed.
-//   - Keep each member's Reader and the Secret from the blind holder. With a Reader it could forge an envelope.
+//   - Keep each member's Reader, the countersigns and the Secret from the blind holder.
+//   - Put nobody in an Audience who was removed before one of its countersigns was drawn.
 package seal

@@ -13,7 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Envelope is a KeyID, a file of age for the recipients, and a wrap for each member. It names none of them.
+// Envelope is a KeyID, a file of age for the recipients, a wrap for each member, and a proof of each countersign. It names none of them.
 // HPKE and age draw their own passing keys, which change its bytes and never its length.
 type Envelope []byte
 
@@ -25,14 +25,36 @@ func (e Envelope) ID() (KeyID, bool) {
 	return KeyID(binary.BigEndian.Uint64(e)), true
 }
 
+// proofBytes tells a proof from a wrap, which is longer.
+const proofBytes = 16
+
+// proofOf is bound to the key's secret, so it is of no use in an envelope of another.
+func proofOf(secret []byte, countersign ident.Hash) []byte {
+	return derive(secret, "countersign", countersign[:])[:proofBytes]
+}
+
+// proofs returns those of an envelope that has an ID.
+func (e Envelope) proofs() (proofs [][]byte) {
+	r := wire.NewReader(e[idBytes:])
+	for r.Bytes(); r.More() && r.Err() == nil; {
+		if item := r.Bytes(); len(item) == proofBytes {
+			proofs = append(proofs, item)
+		}
+	}
+	return proofs
+}
+
 // wrap leaves out a reader or recipient that is no key, since nobody has its private half.
-func wrap(body ident.Body, id KeyID, secret []byte, to Audience) Envelope {
+func wrap(body ident.Body, id KeyID, secret []byte, to Audience, proofs [][]byte) Envelope {
 	e := binary.BigEndian.AppendUint64(nil, uint64(id))
 	e = wire.AppendBytes(e, wrapForRecipients(secret, to.Recipients))
 	for _, reader := range to.Members {
 		if wrapped := wrapForMember(body, secret, reader); wrapped != nil {
 			e = wire.AppendBytes(e, wrapped)
 		}
+	}
+	for _, proof := range proofs {
+		e = wire.AppendBytes(e, proof)
 	}
 	return e
 }

@@ -27,6 +27,7 @@ var (
 	ErrDamaged  = errors.New("sealed data is damaged, or out of its place")
 	ErrNoKey    = errors.New("sealed data needs a key that is not at hand")
 	ErrNotForUs = errors.New("the data was sealed for other keys")
+	ErrUnproven = errors.New("a removed member could have sealed the data")
 )
 
 // KeyID names a Key, and says nothing about it.
@@ -81,7 +82,11 @@ func Draw(body ident.Body, to Audience, random func() uint64) (*Key, Envelope) {
 	secret := appendRandom(nil, secretBytes, random)
 	key := keyFrom(body, secret)
 	key.random = random
-	return key, wrap(body, key.id, secret, to)
+	var proofs [][]byte
+	for _, countersign := range to.Countersigns {
+		proofs = append(proofs, proofOf(secret, countersign))
+	}
+	return key, wrap(body, key.id, secret, to, proofs)
 }
 
 // keyFrom binds a key to its Body, and its name to the key.

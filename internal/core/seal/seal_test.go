@@ -198,3 +198,30 @@ func TestABlobNeedsItsHashAndTheSecret(t *testing.T) {
 		}
 	}
 }
+
+func TestARingThatRequiresACountersignOpensOnlyWhatProvesIt(t *testing.T) {
+	older, newer := ident.Hash{1}, ident.Hash{2}
+	to := only(server)
+	to.Countersigns = []ident.Hash{older}
+	_, old := Draw(home, to, chance(1))
+	to.Countersigns = []ident.Hash{older, newer}
+	_, present := Draw(home, to, chance(2))
+	for name, c := range map[string]struct {
+		envelope Envelope
+		required ident.Hash
+		want     error
+	}{
+		"the newest":                   {present, newer, nil},
+		"a sleeper's":                  {present, older, nil},
+		"an earlier key":               {old, newer, ErrUnproven},
+		"with another key's proof":     {slices.Concat(old, present[len(present)-1-proofBytes:]), newer, ErrUnproven},
+		"an earlier key, wrapped anew": {must(Rewrap(home, old, server, to)), newer, ErrUnproven},
+		"the newest, wrapped anew":     {must(Rewrap(home, present, server, only(server))), newer, nil},
+	} {
+		ring := NewRing(home, server)
+		must(0, ring.Add(c.envelope))
+		if ring.Require(c.required); !errors.Is(ring.Add(c.envelope), c.want) {
+			t.Errorf("%s: got %v", name, ring.Add(c.envelope))
+		}
+	}
+}

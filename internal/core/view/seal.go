@@ -9,3 +9,14 @@ func (v *View) BlobSecret() ident.Hash {
 	}
 	return ident.Hash{}
 }
+
+// CountersignVersion is the first in which a leader draws Countersigns.
+const CountersignVersion = 7
+
+// Countersign returns the newest, or zero.
+func (v *View) Countersign() ident.Hash {
+	if len(v.Countersigns) == 0 {
+		return ident.Hash{}
+	}
+	return v.Countersigns[len(v.Countersigns)-1]
+}

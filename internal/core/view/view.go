@@ -51,6 +51,8 @@ type View struct {
 	Backups  Backups  `json:"backups,omitzero"`
 	// KeyIssuers says who added each of the BackupKeys, where that is on record.
 	KeyIssuers map[string]Issuer `json:"key_issuers,omitempty" since:"7"`
+	// Countersigns are secrets of the members at home, oldest first. One is drawn after each removal from a Body with a Blind member.
+	Countersigns []ident.Hash `json:"countersigns,omitempty" since:"7"`
 	// Labels are the owner's, for finding the Body among many.
 	Labels map[string]string `json:"labels,omitempty"`
 

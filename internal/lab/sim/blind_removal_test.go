@@ -3,13 +3,13 @@ package sim
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -71,11 +71,9 @@ func TestARemovedMemberLacksTheSecretOfLaterLargeValuesAndEarlierOnesStillOpen(t
 	}
 }
 
-// See journal/seals.md#what-it-does-not-hide.
+// See journal/countersigns.md.
 func TestARemovedMemberCannotSealAViewForTheBlindHolderToPassOn(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "takes a view that") {
-		return
-	}
+	t.Parallel()
 	requirePass(t, scripted(3, (*world).expectRemote, func(w *world) {
 		remote, laptop := w.addRemote()
 		kept := *w.newest
@@ -92,4 +90,43 @@ func TestARemovedMemberCannotSealAViewForTheBlindHolderToPassOn(t *testing.T) {
 			}
 		})
 	})(1), 1)
+}
+
+// removalsAmidARelayRace loses a holder at home within moments of each removal, so that the other has only the blind holder's log.
+func (w *world) removalsAmidARelayRace() {
+	remote := w.admitRemote()
+	home := without(w.members(), remote)
+	for range 4 {
+		guest := w.newMachine(nil)
+		guest.declines = true
+		w.admit(guest, func() {})
+		w.settle()
+		drawn := len(w.newest.Countersigns)
+		guest.retiring = true
+		order := shuffled(&w.timeline, home)
+		var back heal
+		w.command(record.Command{Retire: &record.Retire{Name: guest.name}}, func(record.Result) {
+			w.after(w.between(0, 30*ms), func() { back = w.kill(order[0]) })
+		})
+		w.await("the first loss", settleLimit, func() bool { return back != nil })
+		for turn := range 2 {
+			w.wait(w.between(0, pick(&w.timeline, 100*ms, 2*time.Second)))
+			next := w.kill(order[1-turn])
+			back()
+			back = next
+		}
+		w.requireRecovery()
+		back()
+		w.await("the removal", settleLimit, func() bool { return len(w.newest.Countersigns) > drawn })
+		w.settle()
+	}
+}
+
+// See journal/countersigns.md.
+func TestAHolderAtHomeFetchesWhatFollowsARemoval(t *testing.T) {
+	t.Parallel()
+	played := story{"blind-removals", 2, 2, (*world).removalsAmidARelayRace}
+	requireSeeds(t, 16, func(seed uint64) Result {
+		return runStory(Config{Seed: seed, Story: played.name, adjust: (*world).expectRemote}, func(*world) story { return played })
+	})
 }
