@@ -43,7 +43,7 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 
 ## What it does not hide
 
-- A removed member knows the others' passes, so together with the holder it can forge an envelope, until a [countersign](countersigns.md) has been drawn. So could a holder that was once readable.
+- A removed member knows the others' passes, so together with the holder it can forge an envelope, until a [countersign](countersigns.md) has been drawn. So could a holder that was once readable, which may also be sent the first countersign, if that is drawn before the sender has applied the conversion.
   The two can also confirm a guess at a large value from before the removal, which that member could read anyway.
 - A backup key has no pass. Like any file of `age`, a copy that opens with one does not prove who made it, and the holder could hand over an older one.
 - The holder sees each blob's size, which blobs are equal, and about when each goes out of use.

@@ -130,3 +130,9 @@ func TestAHolderAtHomeFetchesWhatFollowsARemoval(t *testing.T) {
 		return runStory(Config{Seed: seed, Story: played.name, adjust: (*world).expectRemote}, func(*world) story { return played })
 	})
 }
+
+// See journal/bugs/new-leader-shows-the-blinding-view.md.
+func TestANewLeaderShowsNoViewToAHolderThatItHasJustMadeBlind(t *testing.T) {
+	t.Parallel()
+	requirePass(t, Run(Config{Seed: 1279, Story: conversionStory}), 1279)
+}

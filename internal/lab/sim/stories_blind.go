@@ -174,6 +174,10 @@ func (w *world) conversion() {
 	w.linger()
 	w.endure(w.between(0, 2*time.Second), pick(&w.timeline, w.kill, func(m *machine) heal { return w.powerCut(m) })(w.victim()))
 	w.settle()
+	// Until then, the promises would let it wait for the holder that is lost next.
+	w.await("a rebooted holder to be cleared", history.RecoveryLimit, func() bool {
+		return !slices.ContainsFunc(w.members(), func(m *machine) bool { return m.process.member.Status().Rebooted })
+	})
 
 	defer w.kill(pick(&w.timeline, home...))()
 	w.requireRecovery()
