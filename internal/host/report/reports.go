@@ -119,6 +119,8 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "update", fmt.Sprintf("version %d need not wait for %s", c.Update.Forgone, c.Update.Name)
 	case c.Update != nil && !c.Update.BlobSecret.IsZero():
 		return "update", "large values are sealed for " + c.Update.Name
+	case c.Update != nil && !c.Update.Countersign.IsZero():
+		return "update", "no former member can seal for " + c.Update.Name
 	case c.Update != nil && c.Update.SealKey != nil:
 		return "update", c.Update.Name + " can open what is sealed"
 	case c.Update != nil && c.Update.Router != "":
