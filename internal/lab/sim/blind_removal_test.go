@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blind"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -105,7 +106,8 @@ func (w *world) removalsAmidARelayRace() {
 		guest.retiring = true
 		order := shuffled(&w.timeline, home)
 		var back heal
-		w.command(record.Command{Retire: &record.Retire{Name: guest.name}}, func(record.Result) {
+		// A repeat is rejected if the first attempt has had its effect. The countersign shows that one has.
+		w.attempt(record.Command{Retire: &record.Retire{Name: guest.name}}, func(record.Result, *body.Error) {
 			w.after(w.between(0, 30*ms), func() { back = w.kill(order[0]) })
 		})
 		w.await("the first loss", settleLimit, func() bool { return back != nil })
