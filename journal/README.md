@@ -19,6 +19,7 @@ today's are in [performance](../docs/performance.md).
 | [Losing the co-op](coop-quiet-loss.md) | A home makes no plan for that, and dials at leisure. |
 | [A remote holder](remote-holder.md) | One member outside the home may keep the log and vote, and do nothing else. |
 | [A blind holder](blind-holder.md) | It keeps only ciphertext and never leads, so a holder at home fetches its log. |
+| [Countersigns](countersigns.md) | What comes through the blind holder proves a secret that no removed member has. |
 | [Sealed positions](sealed-positions.md) | The blind holder keeps one whole state until a later one has arrived. |
 | [Enrolment](enrolment.md) | One code gives a home its relay, its holder and a backup key, and lets no operator in. |
 | [Hearing of trouble](hearing-of-trouble.md) | The Body fills two inputs of its own, and a host without a majority sends one notice. |
