@@ -65,3 +65,7 @@ Each restore must have the program, and the pages of one and the same beat, none
 - We kept only the goals' blobs. A form that had arrived between two goals was dropped, so the copy went back in time. The simpler rule above replaced those sets.
 - The leader's order to give up a blob could cross that blob's last piece. From version 7, such an order spares a file that is whole.
 - A blob that a restart had broken off [starved](bugs/resumed-blob-starves.md), which was an older bug.
+
+**The release fails it.** `78350ae1` cannot read a stopped disk, so there the check took its copies from the running holder, and gave no preference. All of seeds 1 to 100 failed: 90 with pages and a count that the home never had together, 8 with a page older than in an earlier restore, and 2 with no program.
+
+On `5a557bf3`, seeds 501 to 2,500 passed.

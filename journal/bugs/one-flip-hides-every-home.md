@@ -19,4 +19,13 @@ The copy is read once before the answer begins, so a failure has its reason.
 
 **What remains.** Bytes that homes share still cost each of them: a frame's table ends the logs that have entries in that frame, and a table's index or Pebble's manifest can hide many bases. Each `backup` from such a folder reads its whole log. `TestAShareCanBeReadFromFilesWhoseSharedListIsDamaged` is marked to fail.
 
+These ways to close that were argued, and none was built.
+
+| Option | What stands in its way |
+|---|---|
+| Read the tables without the manifest | The bases are in Pebble's files of large values, which only the manifest ties to their tables. |
+| Write the manifest twice | It would pass the marked test, and leave each table's index and each frame's table as they are. |
+| Parity beside each of Pebble's files | It costs every host, and cannot cover the log, which is written in place. |
+| Files of its own for each sealed copy | It is the whole fix. It needs a second store, and gives up the shared syncs by which one core holds 750 homes. |
+
 **Tests.** `TestTheCoopMendsOneHomesDamageAndKeepsTheCopyOfAnotherThatIsGone` and `TestASoundShareCanBeReadFromFilesThatWereSetAside`.

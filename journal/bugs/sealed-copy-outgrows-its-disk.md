@@ -34,5 +34,6 @@ Now the leader sends no entry while the log ahead of it would leave no room for 
 | **The leader holds entries back, unless commits may be waiting for this holder** | Chosen. No home stops for it. |
 
 A holder that the home cannot save without still gets every entry, and can pass its allowance while that lasts. The home's own limit bounds what is stored, but not the log.
+To hold those entries back too would stop the home for a whole upload. Its inputs would have to be slowed instead, which is not built. `TestTheLogOfAHolderThatIsNeededKeepsToItsRoom` is marked to fail.
 
 `TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt` failed before, with three times the log that fits.

@@ -27,3 +27,5 @@ Now [the log has a bound of its own](sealed-copy-outgrows-its-disk.md#the-log), 
 `TestABurstDoesNotTakeACopyWithoutASeatPastItsAllowance` depends on timing. Before, its small values failed it with 33 MiB in the one run, and its large ones passed.
 
 **Test.** `TestACopyWithoutASeatFallsBehindWhileItHasNoRoom`. Without the fix its `send` is refused.
+
+**One answer for the pause** was considered, and not built. The steward would need the Body's present size, which takes a walk over every stream, for each append. And a paused copy cannot simply count as out of reach, since [its keys must still be wrapped again](new-key-never-opens-the-copy.md).

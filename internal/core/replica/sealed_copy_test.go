@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -181,6 +182,29 @@ func TestTheLogWaitsForABaseOnceItFillsItsRoomUnlessTheHomeNeedsIt(t *testing.T)
 	c.propose(server)
 	if c.run(everything); r.Last() != lead.Last() || r.log.bytesAfter(r.Base().Index) > room {
 		t.Fatalf("the log ends at %v, after a base at %v", r.Last(), r.Base())
+	}
+}
+
+// See journal/bugs/sealed-copy-outgrows-its-disk.md#the-log.
+func TestTheLogOfAHolderThatIsNeededKeepsToItsRoom(t *testing.T) {
+	if known.Bug(t, "bytes of log") {
+		return
+	}
+	c := newTrio(t)
+	lead, r := c.at(server), c.at(coop)
+	const room = 4 << 10
+	lead.Spares, lead.CheckpointBytes = func(uint64) bool { return false }, 1
+	lead.SetSealedRoom(room)
+	for range 50 {
+		for range 10 {
+			c.propose(server)
+		}
+		c.run(func(from, to uint64, message []byte) bool {
+			return from+to == server+coop && message[0] != kindBasePart
+		})
+	}
+	if held := r.log.bytesAfter(r.Base().Index); held > 3*room {
+		t.Errorf("the blind replica has %d bytes of log", held)
 	}
 }
 
