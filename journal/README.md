@@ -156,6 +156,7 @@ today's are in [performance](../docs/performance.md).
 | [The simulator](simulator.md) | The product's own code, in a harsh world. |
 | [One story with all the features](mixture.md) | Backlogs, `keep`, fan-out, deploys, room and holders meet in each seed, under bounds on all work. |
 | [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
+| [What the lab keeps of a stall](stall-records.md) | Each member's status and stacks, while it still waits, within a bound. |
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The cost of an input](input-cost.md) | What a full fleet spends on each stage, what each change saved, and what lost. A runner's state outlasts a plan. |
 | [The cost of a round](round-cost.md) | What a round costs beside the release, the budget by part, and why small changes cannot halve it. |

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/host/node"
 	"github.com/hearthnet/bodyline/internal/lab/fleet"
+	"github.com/hearthnet/bodyline/internal/lab/stalls"
 )
 
 // fleetRun holds the flags of `bodylab fleet`.
@@ -60,7 +62,7 @@ func fleetCommand() *cobra.Command {
 	flags.StringSliceVar(&f.machines, "machines", nil, "every machine's private address and first port, as host:port")
 	flags.IntVar(&f.Position, "position", 0, "this machine's place in --machines, from 0")
 	flags.Int64Var(&f.start, "start", 0, "the Unix time by which all machines have formed their Bodies")
-	flags.StringVar(&f.digest, "digest", "", "write this machine's results to a file, for `fleet merge`")
+	flags.StringVar(&f.digest, "digest", "", "write this machine's results to a file, for `fleet merge`, and the statuses and stacks of stalls beside it")
 	flags.StringVar(&f.Profiles, "profiles", "", "write profiles of the calm into this folder")
 	flags.StringVar(&f.place, "dir", os.TempDir(), "where to make the run's folder; its disk is the one that is measured")
 	flags.BoolVar(&f.keep, "keep", false, "keep the hosts' folders and logs even if the run passes")
@@ -116,7 +118,7 @@ func (f *fleetRun) checkMachines() error {
 		if !addr.Addr().IsPrivate() && !addr.Addr().IsLoopback() {
 			return fmt.Errorf("--machines: %s is not a private address, and anyone who knows the seed has the hosts' keys", machine)
 		}
-		if resolved.Port == 0 || resolved.Port+f.Processes/len(f.machines) > math.MaxUint16 {
+		if resolved.Port == 0 || resolved.Port+f.Processes/len(f.machines) >= math.MaxUint16 {
 			return fmt.Errorf("--machines: %s leaves no room for a port for each process", machine)
 		}
 		f.Addrs = append(f.Addrs, addr)
@@ -162,6 +164,9 @@ func (f *fleetRun) prepare(cmd *cobra.Command) error {
 	}
 	if f.place, err = filepath.Abs(f.place); err == nil {
 		f.Dir, err = os.MkdirTemp(f.place, "bodylab-")
+	}
+	if f.Stalls = filepath.Join(f.Dir, stalls.Suffix); f.digest != "" {
+		f.Stalls = strings.TrimSuffix(f.digest, ".json") + "." + stalls.Suffix
 	}
 	return err
 }

@@ -33,12 +33,12 @@ func TestFleetOnTwoMachines(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	self := buildSelf(t)
-	first, err := freePorts(10)
+	first, err := freePorts(12)
 	if err != nil {
 		t.Fatal(err)
 	}
 	line := fmt.Sprintf("fleet --seed 1 --bodies 4 --hit 4 --processes 10 --calm 2s --duration 4s --closing 8s --dir %s --start %d --machines %v,%v",
-		dir, time.Now().Unix()+12, first, netip.AddrPortFrom(first.Addr(), first.Port()+5))
+		dir, time.Now().Unix()+12, first, netip.AddrPortFrom(first.Addr(), first.Port()+6))
 	digests := []string{filepath.Join(dir, "0.json"), filepath.Join(dir, "1.json")}
 	var machines sync.WaitGroup
 	for position, digest := range digests {

@@ -66,6 +66,7 @@ func (l *lab) attach(network *transport.Config, disk *store.Options) {
 	disk.Faults, disk.MarkerDir = &l.faults, cmp.Or(c.MarkerDir, disk.MarkerDir)
 	disk.MachineDir, disk.Unpacked = c.MachineDir, c.Unpacked
 	l.apply(c)
+	l.showStacks()
 	if l.path != "" {
 		signals := make(chan os.Signal, 1)
 		signal.Notify(signals, syscall.SIGUSR1)

@@ -100,6 +100,8 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 	}
 	defer r.edges.device.Close()
 	defer r.close()
+	endStalls := r.keepStalls()
+	defer endStalls()
 	if err := r.begin(); err != nil {
 		return nil, err
 	}
@@ -122,6 +124,7 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 	}
 	r.drain()
 	r.noteCrashes()
+	endStalls()
 	r.close()
 	r.report.finish(r.checker.Finish())
 	return r.report, nil

@@ -41,7 +41,9 @@ type Machine struct {
 	Threads int
 	// Profiles, if set, is a folder for profiles of the calm.
 	Profiles string
-	Log      *log.Logger
+	// Stalls is the file for the statuses and stacks of Bodies in trouble.
+	Stalls string
+	Log    *log.Logger
 }
 
 // run is one machine's share of a run.
@@ -50,6 +52,7 @@ type run struct {
 	Machine
 	keys       *keyring
 	digest     *Digest
+	patrol     *patrol
 	processes  []*process
 	households []*household
 	// origin is the run's start on the lab's clock.
@@ -71,6 +74,10 @@ func Run(ctx context.Context, config Config, machine Machine) (*Digest, error) {
 		r.origin.Store(int64(lab.Now() + formLimit))
 	}
 	if err := r.takeShare(); err != nil {
+		return nil, err
+	}
+	var err error
+	if r.patrol, err = newPatrol(ctx, r); err != nil {
 		return nil, err
 	}
 	defer r.stop(ctx)
@@ -157,6 +164,7 @@ func (r *run) play(parent context.Context) error {
 	if err := each(r.processes, func(p *process) error { return p.takeCensus(ctx) }); err != nil {
 		return fmt.Errorf("taking the census: %w", err)
 	}
+	go r.patrol.walk(ctx)
 	var loads, watches sync.WaitGroup
 	for _, h := range r.households {
 		loads.Go(func() { h.load(ctx) })
@@ -260,9 +268,13 @@ func (r *run) stop(ctx context.Context) {
 			accounts.Go(func() { h.account(ctx, end) })
 		}
 	}
-	if accounts.Wait(); played && r.Machines > 1 { // The others may still be asking this machine's hosts.
+	if accounts.Wait(); played {
+		r.patrol.lookAtTheEnd(ctx)
+	}
+	if played && r.Machines > 1 { // The others may still be asking this machine's hosts.
 		_ = r.await(ctx, r.end()+r.Closing+2*askLimit)
 	}
+	r.patrol.close()
 	for _, p := range r.processes {
 		p.kill(ctx)
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -153,6 +154,7 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 		digest.count(kind+nothingCanFlow, 1)
 		return
 	}
+	defer h.run.patrol.suspectAt(ctx, h, since+history.RecoveryLimit, fmt.Sprintf("%s: outputs have yet to flow since %v", kind, since))()
 	for h.unsaved.Store(true); ctx.Err() == nil && h.run.now() < next && !flowing(); {
 		if h.unsaved.Load() {
 			h.sweep()
@@ -221,6 +223,7 @@ func (h *household) repair(ctx context.Context, at time.Duration, tasks *sync.Wa
 	for _, o := range h.outages {
 		if o.how == replaced && o.to == at {
 			tasks.Go(func() {
+				defer h.run.patrol.suspectAt(ctx, h, h.mendDeadline(at), fmt.Sprintf("host %d has yet to be replaced since %v", o.site.number, at))()
 				if err := h.replace(ctx, o); err != nil {
 					h.checker.Report(history.Stuck, "host %d could not be replaced: %v", o.site.number, err)
 					return
