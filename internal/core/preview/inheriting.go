@@ -27,7 +27,7 @@ func inheriting(e *earlier, k *judge.Carry) (components []int) {
 	// By component: whether it has yet to emit for something from before the deploy, and whether a new connection brings it that.
 	owes, gets := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
 	for c, old := range k.States {
-		owes[c] = old != graph.None && (e.holds(old) || hasDoubts(e.Metadata, old) || e.isFed(old, e.owes) || lacksPresent(e, old))
+		owes[c] = old != graph.None && (e.holds(old) || hasDoubts(e.Metadata, old) || e.isFed(old, e.owes) || e.isOwed(old) || lacksPresent(e, old))
 		gets[c] = hearsAnew(e, k, c)
 	}
 	for edge, old := range k.Edges {
@@ -73,7 +73,7 @@ func isNewConnection(b *judge.Metadata, k *judge.Carry, old, c, input int) bool 
 // lacksPresent reports whether a new component has yet to take the values that give it a present one, which a further reader would miss.
 func lacksPresent(e *earlier, c int) bool {
 	part := e.unprimed[c]
-	return part != nil && part.New && e.Graph.Components[c].Presents && !e.isOwed(c)
+	return part != nil && part.New && e.Graph.Components[c].Presents
 }
 
 // readerFor returns the component that has a block's connections, which is its pairer if it has one.
