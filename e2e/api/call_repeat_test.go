@@ -178,9 +178,30 @@ func TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas(t *testing.T)
 
 // See journal/bugs/call-misses-renamed-failure.md.
 func TestARepeatedCallGetsAnUnseenFailureUnderANameThatNoKeptProgramHas(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	callThroughRenames(t, 21, "30s", false)
+}
+
+// See journal/bugs/call-misses-renamed-failure.md.
+func TestARepeatedCallGetsAnUnseenFailureOfABlockThatWasReplacedLongAgo(t *testing.T) {
 	NeedCurl(t)
-	if t.Parallel(); !known.Bug(t, "renames the call gave 504") {
-		callThroughRenames(t, 21, "5s", false)
+	if t.Parallel(); known.Bug(t, "the call gave 504") {
+		return
+	}
+	d := NewDevice(t, "pi").Found("storage")
+	app := Issue(t, d.Dir, "use")
+	d.Deploy(pricing("order", "first", "", `needs = ["display"]`))
+	if status, _ := app.CurlCallWithin("1ms", "a", 0); status != 504 {
+		t.Fatalf("the first try had the status %d", status)
+	}
+	d.Deploy(pricing("order", "first", "", ""))
+	Eventually(t, "the failure", func() bool { return d.Traffic().Components["first"].Failed == 1 })
+	for n := range 21 {
+		d.Deploy(pricing("order", fmt.Sprint("priced", n), "", ""))
+	}
+	if status, _ := app.CurlCallWithin("5s", "a", 0); status != 422 {
+		t.Errorf("the call gave %d", status)
 	}
 }
 

@@ -27,7 +27,18 @@ func (b *Metadata) conclude(c *record.Conclude) (record.Result, *record.Rejectio
 		sender.Outcome, sender.Setbacks = &c.Outcome, nil
 	}
 	b.use(sender)
-	return record.Result{Outcome: sender.Outcome, Setbacks: sender.Setbacks}, nil
+	return record.Result{Outcome: sender.Outcome, Setbacks: b.namedAsNow(sender.Setbacks)}, nil
+}
+
+// namedAsNow gives setbacks the present names of their components, if those are still there.
+func (b *Metadata) namedAsNow(setbacks []record.Setback) []record.Setback {
+	setbacks = slices.Clone(setbacks)
+	for i, s := range setbacks {
+		if c := slices.IndexFunc(b.Accounts, func(account ComponentProgress) bool { return account.ID == s.Account }); c >= 0 {
+			setbacks[i].Component = b.Graph.Components[c].Name
+		}
+	}
+	return setbacks
 }
 
 // mostSetbacks bounds the components whose failure one call keeps.
@@ -50,6 +61,10 @@ func (b *Metadata) noteSetback(id, component, cause string) {
 			continue
 		}
 		b.unshelve(s)
-		s.Setbacks = append(slices.Clip(s.Setbacks), record.Setback{Component: component, Cause: record.Clip(cause)})
+		setback := record.Setback{Component: component, Cause: record.Clip(cause)}
+		if c, known := b.Graph.Index(component); known {
+			setback.Account = b.Accounts[c].ID
+		}
+		s.Setbacks = append(slices.Clip(s.Setbacks), setback)
 	}
 }

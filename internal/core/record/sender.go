@@ -40,6 +40,8 @@ func KeySender(firstName, key string) string {
 type Setback struct {
 	Component string `json:"component" since:"7"`
 	Cause     string `json:"cause" since:"7"`
+	// Account is the id of the component's, which outlasts its renames.
+	Account uint64 `json:"account,omitempty" since:"7"`
 }
 
 // Sender is the log's record of one sender. Its values are numbered from 1.
