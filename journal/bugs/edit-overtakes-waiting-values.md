@@ -29,7 +29,9 @@ Against a program of version 6 it goes by `Gist`, unless the block reads other t
 **Cost.** During an outage more deploys ask, and a script that makes them needs `--yes`. Each inner block's stored form grows by 27 bytes. In a busy Body such an edit takes a further try or two.
 Twelve tests had required no question for a block that was rewritten or disconnected ahead of waiting values. They now require it, and still check what a confirmed deploy gives.
 
-**What stays.** A value that enters while the deploy is being tried may meet either program, or one block of each.
+**Values halfway.** A value that enters while the deploy is being tried may meet either program. At first it could also meet one block of each, so one that has passed a changed block now counts as earlier, however late it came.
+That replaces two rules for effects alone, `misreading` and `reset`. Its cost is that two edits on one path ask if [the stretch between them never empties](deploy-asks-on-paths-that-never-empty.md). `TestADeployWaitsForALaterValueThatIsBetweenTwoOfItsEdits` failed before.
+A value that sits in a `delay` between two edited blocks still meets both, as it does in a case.
 
 ## Present values that are owed
 

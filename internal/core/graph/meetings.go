@@ -138,23 +138,3 @@ func (g *Graph) Bypass(c int) shape.Bypass {
 	}
 	return g.bypasses[c]
 }
-
-// Spread marks all that comes after a marked component.
-func (g *Graph) Spread(marked []bool) {
-	var next []int
-	for c, is := range marked {
-		if is {
-			next = append(next, c)
-		}
-	}
-	for ; len(next) > 0; next = next[1:] {
-		node := g.Nodes[next[0]]
-		for _, stream := range g.Streams[node.Out : node.Out+node.Outs] {
-			for _, edge := range stream.Readers {
-				if reader := g.Edges[edge].Reader; !marked[reader] {
-					marked[reader], next = true, append(next, reader)
-				}
-			}
-		}
-	}
-}

@@ -1,5 +1,8 @@
 package graph
 
+// Spread marks all that comes after a marked component.
+func (g *Graph) Spread(marked []bool) { g.SpreadBy(marked, func(int) bool { return true }) }
+
 // SpreadBy marks all that some edges lead to from a marked component, also round a loop.
 func (g *Graph) SpreadBy(marked []bool, leads func(edge int) bool) {
 	var next []int

@@ -12,40 +12,6 @@ import (
 
 // An action is final once it is made, and an edit changes only where it goes. See journal/bugs/waiting-action-mixes-programs.md.
 
-// misreading lists the effects whose new expressions would get waiting values that may have meant something else.
-func misreading(b *judge.Metadata, k *judge.Carry) (effects []int) {
-	shifts := shiftsOf(b.Graph, k)
-	for c, old := range k.Components {
-		if old == graph.None || !reworded(b.Graph, k, c) {
-			continue
-		}
-		for edge := range k.Graph.Nodes[c].Edges {
-			if b.WaitsOn(k, edge) && (shifts[b.Graph.Owner(b.Graph.Edges[k.Edges[edge]].Stream)].emits || shifts[old].variables) {
-				effects = append(effects, c)
-				break
-			}
-		}
-	}
-	return effects
-}
-
-// reset lists the effects that get another mode, retain or qos while values wait for them, as they do while the device is away.
-func reset(b *judge.Metadata, k *judge.Carry) (effects []int) {
-	for c := range k.Graph.Components {
-		remaking := k.Edit.Of(k.Graph.Components[c].Name).Remaking
-		if remaking == nil || remaking.Is.Whole.Borrows == 0 || !remaking.Is.Alter(remaking.Was) {
-			continue
-		}
-		for edge := range k.Graph.Nodes[c].Edges {
-			if b.WaitsOn(k, edge) {
-				effects = append(effects, c)
-				break
-			}
-		}
-	}
-	return effects
-}
-
 // fate is what a deploy does to the actions that an effect holds.
 type fate int
 
@@ -102,36 +68,6 @@ func reworded(from *graph.Graph, k *judge.Carry, c int) bool {
 	}
 	// Before version 5 an Edit does not tell, so any edit counts. An action that is only text has no value to be made from.
 	return after.KindNeed() == "" && after.Broker == nil && after.Outbox != "string" && handover.Edited(before, after, k.Edit)
-}
-
-// shift says what a deploy may give another meaning: the values or the variables that a component reads, and what it emits.
-type shift struct{ values, variables, emits bool }
-
-// shiftsOf goes by old position.
-func shiftsOf(g *graph.Graph, k *judge.Carry) []shift {
-	shifts := make([]shift, len(g.Nodes))
-	heirs, edges := judge.Heirs(k.Components, len(g.Nodes)), judge.Heirs(k.Edges, len(g.Edges))
-	for c := range shifts {
-		before, s := &g.Components[c], &shifts[c]
-		pairer, paired := shape.Pairer(g.Components, c)
-		pairs := len(before.Variables()) > 0
-		for input, link := range before.From {
-			shifted := edges[g.Nodes[c].In+input] == graph.None || shifts[link.Component].emits
-			switch {
-			case paired && input == 0:
-				s.values, s.variables = shifts[pairer].values, shifts[pairer].variables
-			case pairs && before.Slot(input) != "":
-				s.variables = s.variables || shifted
-			case before.Slot(input) == "" || before.Presents: // Any other only steers.
-				s.values = s.values || shifted
-			}
-		}
-		if s.emits = s.values; heirs[c] != graph.None && !pairs {
-			after := &k.Graph.Components[heirs[c]]
-			s.emits = s.values || s.variables || k.Edit.Of(after.Name).Recast || before.Edge != shape.Input && handover.Differs(before, after, k.Edit)
-		}
-	}
-	return shifts
 }
 
 // holdsActions reports whether a component is an effect with actions that wait, or that the owner may yet retry.

@@ -69,7 +69,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	unprimed := t.Saved().Unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
 	plan, unserved := t.ChangeFor(k, nil).Preview()
-	listed, e := changeList{changes: changes}, findEarlier(&t.Metadata, t.Saved().Unprimed(), facts)
+	listed, e := changeList{changes: changes}, findEarlier(&t.Metadata, k, t.Saved().Unprimed(), facts)
 	upset, needs := unfinished(t, k, plan, unprimed, e), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
 	for c := range k.Graph.Components {
 		if len(upset[c]) > 0 {

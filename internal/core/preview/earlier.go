@@ -21,13 +21,14 @@ type earlier struct {
 	queued Queued
 	// unprimed has the components that have yet to take the present values of an earlier deploy.
 	unprimed handover.Plan
+	shifts   []shift
 	// owes is what owing gives for the frontier as it has been moved.
 	owes []bool
 }
 
 // findEarlier moves the frontier of a deploy's last try, if there was one, as far on as the values have come.
-func findEarlier(b *judge.Metadata, unprimed handover.Plan, facts Facts) *earlier {
-	e := &earlier{Metadata: b, flow: flowOf(b.Graph), queued: facts.Queued, unprimed: unprimed}
+func findEarlier(b *judge.Metadata, k *judge.Carry, unprimed handover.Plan, facts Facts) *earlier {
+	e := &earlier{Metadata: b, flow: flowOf(b.Graph), queued: facts.Queued, unprimed: unprimed, shifts: shiftsOf(b.Graph, k)}
 	e.Frontier = record.Frontier{Program: b.Graph.Hash, Epoch: b.View.Plan.Epoch, Began: b.Corrected(b.Now()), Last: map[int]uint64{}}
 	if last := facts.Frontier; last != nil && last.Program == e.Program && last.Epoch == e.Epoch {
 		e.Began = last.Began
@@ -102,9 +103,12 @@ func (e *earlier) isOwed(c int) bool {
 	return e.Graph.Components[c].Begins && e.Accounts[c].Version == 0
 }
 
-// waitsOn reports whether a value from before may be queued on an edge.
+// waitsOn reports whether a value from before may be queued on an edge. One that has passed a part which the deploy changes
+// counts however late it came, since it would get what neither program gives if it met another.
 func (e *earlier) waitsOn(edge int) bool {
-	return e.HasWaiting(edge) && !e.isPast(e.Graph.Edges[edge].Stream, e.Cursors[edge])
+	link := e.Graph.Edges[edge]
+	isHalfway := !e.Graph.IsInbox(link.Stream) && (e.shifts[e.Graph.Owner(link.Stream)].emits || e.shifts[e.Graph.Owner(link.Stream)].variables)
+	return e.HasWaiting(edge) && (isHalfway || !e.isPast(link.Stream, e.Cursors[edge]))
 }
 
 // holds reports whether a component has something from before that no connection shows: timers, messages, or actions that lead on.

@@ -36,8 +36,6 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	note(unheard(e, k, plan), "the record of which present values have reached it, since some from an earlier deploy are still on their way")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	note(unnoted(t, k), "actions that have waited through a deploy before version 7, which may go to errors if that was an edit too")
-	note(misreading(&t.Metadata, k), "the meaning of values that wait for it, since its new expressions would get values from before the edit")
-	note(reset(&t.Metadata, k), "the mode, retain or qos that the values which wait for it were sent under, since they get the new ones")
 	note(holding(&t.Metadata, k, refused), "actions that wait or are in doubt, which may go to errors, since both where they go and what they say have changed")
 	note(holding(&t.Metadata, k, altered), "the mode, retain, qos or headers that actions which wait or are in doubt were made with, since they get the new ones")
 	for c, old := range k.States {

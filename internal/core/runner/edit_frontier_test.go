@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -117,5 +118,22 @@ func TestADeployIsTriedAgainHoweverLongItsFirstTryTook(t *testing.T) {
 	}
 	if _, again := tries.Again(d.try("while the value is stuck", true), preview.Finishing); again {
 		t.Error("there is a third, though nothing has moved")
+	}
+}
+
+func TestADeployWaitsForALaterValueThatIsBetweenTwoOfItsEdits(t *testing.T) {
+	t.Parallel()
+	const source = `input "in" { type = int }; map "degrees" {; from = in; to = value%s;}; map "far" {; from = degrees; to = value;};
+		filter "hot" {; from = far; when = value > %d;}; output "alarm" { from = hot }`
+	for _, c := range []struct {
+		unit    string
+		refused bool
+	}{{" * 10", false}, {"", true}} {
+		o := newOwner(t, fmt.Sprintf(source, " * 10", 300))
+		next := o.busyLink()
+		d := o.begins(fmt.Sprintf(source, c.unit, 30))
+		d.try("at first", true)
+		next()
+		d.try("once only a later one waits", c.refused)
 	}
 }
