@@ -13,12 +13,7 @@ import (
 func twoHouses(t *testing.T) (server, pi, cottage Machine, ownerAfter func(last string) string) {
 	home, away, vpn := NewLAN(t), NewLAN(t), NewLAN(t)
 	NeedTUN(t)
-	plug := func(at LAN, name string, number, router int) Machine {
-		m := plugWithVPN(t, at, vpn, name, fmt.Sprint(number))
-		m.Ip(t, "route add default via 192.0.2.254", fmt.Sprintf("neighbour add 192.0.2.254 dev eth0 lladdr 02:00:00:00:00:%02d", router))
-		return m
-	}
-	server, pi, cottage = plug(home, "server", 1, 1), plug(home, "pi", 2, 1), plug(away, "cottage", 3, 2)
+	server, pi, cottage = plugBehind(t, 1, home, vpn, "server", "1"), plugBehind(t, 1, home, vpn, "pi", "2"), plugBehind(t, 2, away, vpn, "cottage", "3")
 	cottage.Found("storage", ServingMQTT(cottage)...)
 	server.Join(cottage.Device, "storage", ServingMQTT(server)...)
 	pi.Join(cottage.Device, "storage", ServingMQTT(pi)...)
@@ -64,6 +59,34 @@ func TestRestartsDoNotForgetTheRouterOfAHostThatIsOff(t *testing.T) {
 		}
 	}
 	t.Fatal("the cottage never led")
+}
+
+func TestTheAddressStaysInTheHouseWhereItWasSet(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	for _, knowsItsRouter := range []bool{true, false} {
+		home, away, vpn := NewLAN(t), NewLAN(t), NewLAN(t)
+		NeedTUN(t)
+		server, pi, cottage := plugBehind(t, 1, home, vpn, "server", "1"), plugBehind(t, 1, home, vpn, "pi", "2"), plugBehind(t, 2, away, vpn, "cottage", "3")
+		if !knowsItsRouter {
+			cottage.Ip(t, "route delete default")
+		}
+		cottage.Found("storage", ServingMQTT(cottage)...) // It leads, which speaks for it.
+		server.Join(cottage.Device, "storage", ServingMQTT(server)...)
+		pi.Join(cottage.Device, "storage")
+		cottage.Await("three holders", Whole)
+		pi.Do("set", "address", OneNetwork)
+		if s := cottage.Await("an owner", func(s bodyline.Status) bool { return s.Address != nil && s.Address.Owner != "" }); s.Address.Owner != "server" {
+			t.Fatalf("%s has taken the home's address", s.Address.Owner)
+		}
+	}
+}
+
+// plugBehind is plugWithVPN in a house that has the router of this number.
+func plugBehind(t *testing.T, router int, at, vpn LAN, name, number string) Machine {
+	m := plugWithVPN(t, at, vpn, name, number)
+	m.Ip(t, "route add default via 192.0.2.254", fmt.Sprintf("neighbour add 192.0.2.254 dev eth0 lladdr 02:00:00:00:00:%02d", router))
+	return m
 }
 
 // plugWithVPN makes a machine on a house's network, which meets the other members on a second one.

@@ -33,8 +33,23 @@ Members keep that only in memory, so a leader that started during the change can
 
 The same commit ranked a stopping owner above a spare that seemed to be elsewhere, so devices were refused for a second. A host that stays now comes first. `TestAStoppingOwnerYieldsToAHostThatSeemsToBeElsewhere` failed before.
 
-**Still open.** Nothing says which house is the home if it has no more hosts that serve MQTT than the other, or if the routers are unknown. `TestTheAddressDoesNotGoToAMemberBehindAVPN` shows that, and is marked to fail.
-A fix could save the router behind which devices have connected, but the first choice comes before any device can. That was only argued.
+## Two houses with as many hosts
+
+Nothing said which house was the home if it had no more hosts that serve MQTT than the other, or if the other's router was unknown, as under a VPN that takes the default route. The cottage then won by leading.
+
+**Fix.** From version 7, `set address` saves the router of the host that takes the request, if that came from its own machine or network. That host need not serve MQTT. Between equals, the house behind that router is the home.
+Once no member that stays on is behind it any more, the judge takes the last one's new router for its replacement.
+
+| Option | Why not |
+|---|---|
+| Let the saved router outrank the count | Two hosts at home, with the command given at the cottage, look just like two at the cottage with the command given at home. Counting already served the first, which we judge the likelier. |
+| Save the router behind which devices have connected | The first choice comes before any device can. |
+| Save the member that took the command | It may be a laptop. |
+
+**Tests.** `TestTheAddressStaysInTheHouseWhereItWasSet` failed before. `TestTheHomeFollowsANewRouterButNoLaptop` covers the judge.
+
+**Still open.** The other house wins if it has more hosts that serve MQTT, and may if no router is known. It also takes the address while no host at home can, which cuts off no further device, but makes `status` look well.
+`TestTheAddressDoesNotGoToAMemberBehindAVPN` shows the last, and is marked to fail. An address that was set before version 7 must be set again to gain from the fix.
 
 An independent tester (a model) also brought a tie about by restarting the others while one of two hosts at home was off, since they then forgot its router.
 Routers are [now saved](address-leaves-the-home.md), and `TestRestartsDoNotForgetTheRouterOfAHostThatIsOff` was marked to fail until then.

@@ -96,6 +96,7 @@ func (k *Keeper) noteHouses(f *Facts) {
 			note(c.Host.Member, c.Offer.Router)
 		}
 	}
+	k.setIn = k.houseOf[f.Home]
 }
 
 // noteHome returns this host's router if that is to be saved.
@@ -133,7 +134,8 @@ func (k *Keeper) isOutside(f *Facts) bool {
 	return !k.hasSavedRouter(f) && slices.ContainsFunc(f.Members, func(c Candidate) bool { return c.Sleeps == (c.Host == f.Self) })
 }
 
-// isElsewhere reports whether more members are known to be in another house than in an offer's.
+// isElsewhere reports whether more members are known to be in another house than in an offer's. Between equals,
+// the home is where the owner set the address.
 func (k *Keeper) isElsewhere(o *Offer) bool {
 	in := func(house string) (members int) {
 		for _, other := range k.houses {
@@ -145,7 +147,7 @@ func (k *Keeper) isElsewhere(o *Offer) bool {
 	}
 	own := k.houseOf[o.Router]
 	for _, house := range k.houses {
-		if own != "" && house != own && in(house) > in(own) {
+		if house != own && (own != "" && in(house) > in(own) || house == k.setIn && in(house) >= in(own)) {
 			return true
 		}
 	}

@@ -38,6 +38,8 @@ const (
 type Facts struct {
 	Round   *timing.Round
 	Setting view.Address
+	// Home is as in view.Settings.
+	Home    string
 	Self    view.Host
 	Leaving bool
 	// Remote says that the host is in another house, whose network may well have the same numbers.
@@ -134,6 +136,8 @@ type knowledge struct {
 	hardware, houses map[view.MemberID]string
 	// houseOf gives the house of each router that has been seen.
 	houseOf map[string]string
+	// setIn is the house in which the owner set the address, if a member is known to be there.
+	setIn string
 	// home, unless it is nil, is the router that this host had when it last reached a majority without a relay.
 	home      *string
 	watchDue  time.Duration

@@ -32,7 +32,7 @@ func (m *Member) pollAddress() {
 		return
 	}
 	f := address.Facts{
-		Round: &m.local.Round, Setting: v.Address(), Self: m.local.Self, Leaving: m.local.Condition.Leaving || m.address.left,
+		Round: &m.local.Round, Setting: v.Address(), Home: v.Settings.Home, Self: m.local.Self, Leaving: m.local.Condition.Leaving || m.address.left,
 		Members: m.addressCandidates(m.address.members[:0]), Majority: m.local.Active() && m.peers.SoundMajority(v.Holders), Saved: v.Members,
 	}
 	self := v.Member(f.Self.Member)

@@ -124,6 +124,15 @@ func applyJoin(v *view.View, join *record.Join, now int64) *record.Rejection {
 	return nil
 }
 
+// noteRouter saves a member's router. Once the last member that stays on has left the home's, that has been replaced.
+func noteRouter(v *view.View, member *view.Member, router string) {
+	isHome := func(m view.Member) bool { return m.Router != "" && m.Router == v.Settings.Home && !m.Sleeper }
+	wasHome := isHome(*member)
+	if member.Router = router; wasHome && !slices.ContainsFunc(v.Members, isHome) {
+		v.Settings.Home = router
+	}
+}
+
 func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	member := v.MemberByName(update.Name)
 	if member == nil {
@@ -144,7 +153,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if !update.Countersign.IsZero() {
 		v.Countersigns = append(slices.Clone(v.Countersigns[max(0, len(v.Countersigns)+1-view.MaxFormer):]), update.Countersign)
 	}
-	member.Router = cmp.Or(record.Clip(update.Router), member.Router)
+	if update.Router != "" {
+		noteRouter(v, member, record.Clip(update.Router))
+	}
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
 	}

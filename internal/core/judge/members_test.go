@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -38,5 +39,17 @@ func TestARemovedMemberKeepsItsName(t *testing.T) {
 	}
 	if got := ([]string{view.NameOf(4), view.NameOf(5), view.NameOf(0)}); !slices.Equal(got, []string{"pi", "member 5", ""}) {
 		t.Errorf("the names are %q", got)
+	}
+}
+
+// journal/bugs/address-to-another-house.md
+func TestTheHomeFollowsANewRouterButNoLaptop(t *testing.T) {
+	v := &view.View{Settings: view.Settings{Home: "old"}, Members: []view.Member{
+		{Name: "server", Router: "old"}, {Name: "pi", Router: "old"}, {Name: "laptop", Router: "old", Sleeper: true}, {Name: "cottage"},
+	}}
+	for _, step := range [][3]string{{"cottage", "far", "old"}, {"laptop", "far", "old"}, {"server", "new", "old"}, {"pi", "new", "new"}, {"cottage", "farther", "new"}} {
+		if rejection := applyUpdate(v, &record.Update{Name: step[0], Router: step[1]}); rejection != nil || v.Settings.Home != step[2] {
+			t.Fatalf("once %s is behind %q, the home is behind %q: %v", step[0], step[1], v.Settings.Home, rejection)
+		}
 	}
 }

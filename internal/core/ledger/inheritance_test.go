@@ -22,6 +22,7 @@ func TestEachInheritedSettingIsWithheldOrHarmless(t *testing.T) {
 		"Holders":       "it concerns only the new Body's holders",
 		"BackupKey":     "it opens only the new Body's sealed copy",
 		"MQTTAnonymous": "a port stays with the Body that it was opened for",
+		"Home":          "it bears only on the Address, which is withheld",
 		"Relays":        "a relay tells hosts apart by their Body's identity",
 		"RelaySecret":   "a relay tells hosts apart by their Body's identity",
 		"RelayPass":     "hosts neither take nor end a pass while their Body is held",

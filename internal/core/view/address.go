@@ -7,6 +7,9 @@ import (
 	"slices"
 )
 
+// HomeVersion is the first that saves Settings.Home.
+const HomeVersion = 7
+
 // Address is where devices find the Body, whichever hosts are up. It is zero if there is none.
 type Address struct {
 	// IP is an IPv4 address with the length of its network, such as 192.168.1.50/24. It may be empty.

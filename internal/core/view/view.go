@@ -190,6 +190,8 @@ type Settings struct {
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
 	// Address follows a live host.
 	Address Address `json:"address,omitzero"`
+	// Home is the MAC address of the router behind which the owner set the Address, if that is known.
+	Home string `json:"home,omitempty" since:"7"`
 	// Relays lists those through which the members can be reached, and RelaySecret shows them that a host is of this home.
 	Relays      string     `json:"relays,omitempty"`
 	RelaySecret ident.Hash `json:"relay_secret,omitzero"`

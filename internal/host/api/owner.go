@@ -1,8 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/floating"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
@@ -48,6 +52,7 @@ func set(r *Request) (any, error) {
 		if next.Address, err = v.ParseAddress(*change.Address); err != nil {
 			return nil, api.Errorf(body.Rejected, "address: %v", err)
 		}
+		next.Home = homeOf(r, v, next.Address)
 	}
 	if change.Holders != nil {
 		var err error
@@ -68,6 +73,20 @@ func set(r *Request) (any, error) {
 		return nil, api.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
 	return report.Settings(next), saveWithKeys(r, v, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
+}
+
+// homeOf returns the router behind which an owner sets an address. This host's is that only if the request has come
+// from its own machine or network.
+func homeOf(r *Request, v *view.View, address view.Address) string {
+	if v.Version < view.HomeVersion || address.IP == "" {
+		return ""
+	}
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	to, _ := netip.ParseAddrPort(fmt.Sprint(r.Context().Value(http.LocalAddrContextKey)))
+	if ip := from.Addr().Unmap(); ip.IsValid() && ip == to.Addr().Unmap() || address.Prefix().Contains(ip) {
+		return cmp.Or(floating.RouterAt(address), v.Settings.Home)
+	}
+	return v.Settings.Home
 }
 
 func writeBackup(r *Request) (any, error) {

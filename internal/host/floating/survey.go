@@ -142,3 +142,12 @@ func (f *owner) tryPrivileges(s *site) error {
 }
 
 func (f *owner) perchName() string { return fmt.Sprintf("%s%.4s-", host.BorrowedPrefix, f.body.ID()) }
+
+// RouterAt returns the MAC address of this machine's router on an address's network, or nothing.
+func RouterAt(setting view.Address) string {
+	var s site
+	if s.ip = setting.Prefix().Addr(); s.locate(setting.Prefix(), "") != nil {
+		return ""
+	}
+	return routerOn(s.device)
+}
