@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // Some values that wait can be judged rightly only by the program that they began under. A deploy lets that
@@ -23,6 +24,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	}
 	behind := behindAfter(&t.Metadata, k)
 	note(unordered(t, k), "the order of values that wait on paths which meet there")
+	note(passedInInputs(t, k), "the order between the paths of values that wait in it, which later ones have passed")
 	note(rewired(&t.Metadata, k, behind), "the latest value that those which wait for it should be judged by")
 	note(inheriting(e, k), "the meaning of earlier values that are still on their way to it, which it would take as new and judge by what is so now")
 	note(switched(&t.Metadata, k), "its place among the values that wait in front of a join")
@@ -153,6 +155,16 @@ func unordered(t *ledger.Speculative, k *judge.Carry) (meetings []int) {
 		all.crossed.add(crossed[c])
 	}
 	return meetings
+}
+
+// passedInInputs lists the inputs whose stuck values need a later turn, and could no longer take one.
+func passedInInputs(t *ledger.Speculative, k *judge.Carry) (inputs []int) {
+	for c, old := range k.Components {
+		if old != graph.None && k.Graph.Bypass(c).Tied && !stall.Reenters(k.Graph, c) && stall.MustReenter(t, old) {
+			inputs = append(inputs, c)
+		}
+	}
+	return inputs
 }
 
 // rewired lists the components with a slot that gets another source, while values are on their way that need the old one.

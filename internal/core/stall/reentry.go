@@ -2,6 +2,7 @@ package stall
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -10,6 +11,27 @@ import (
 
 // Reenters reports whether a component is such an input.
 func Reenters(g *graph.Graph, c int) bool { return g.Language >= OthersSince && g.Bypass(c).Reenters }
+
+// yields reports whether nothing waits for it while it has no host. A deploy can end that after values have been passed.
+func (s Stops) yields(c int) bool { return Reenters(s.Graph, c) && s.Graph.Bypass(c).Yields }
+
+// MustReenter reports whether a component is such an input, and such a join has passed the first value in it.
+func MustReenter(log *ledger.Speculative, c int) bool {
+	g := log.Graph
+	if !Reenters(g, c) || g.Nodes[c].Inbox == graph.None {
+		return false
+	}
+	first, waits := log.Waiting(g.Nodes[c].In)
+	behind := make([]bool, len(g.Nodes))
+	behind[c] = waits
+	g.Spread(behind)
+	for join, is := range behind {
+		if last := lastTurn(log, join); is && KeepsOrder(g, join) && last.Seq != 0 && last.Compare(&first) > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // KeepsOrder reports whether a component is such a join.
 func KeepsOrder(g *graph.Graph, c int) bool {
