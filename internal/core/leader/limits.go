@@ -61,7 +61,8 @@ func (l *Leader) pollStorage() {
 	l.saved.Tidy()
 	l.storage.Measure(l.saved)
 	if l.storage.Full() {
-		l.expireAll()
+		l.beginSweep()
+		l.pollExpiry()
 	}
 	verdict := l.storage.Decide(l.saved, l.speculative, l.member.Now)
 	l.admissionDue = timing.Never

@@ -141,9 +141,9 @@ func (l *Leader) keepStampFresh(rec []byte) {
 // command appends a command, and calls then, if it is not nil, once that is saved.
 func (l *Leader) command(command record.Command, then func(record.Result)) (record.Result, *record.Rejection) {
 	if command.Deploy != nil {
-		l.expireAll() // or a longer keep would bring values back
+		l.expireBeforeDeploy(command.Deploy)
 	} else if command.Plan != nil {
-		l.expireQueues() // or an output that gets a host would take old values for new
+		l.expireBeforePlan(command.Plan)
 	}
 	l.endLingering() // before a Sum is taken
 	// While values flow, an acknowledgement rides with the next of them rather than take a sync.

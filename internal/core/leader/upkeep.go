@@ -1,20 +1,16 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
-// expiryBytes of log at most pass between looks for what has outlived its keep.
-const expiryBytes = 4 << 20
-
 // upkeep paces the records that only a Body at work needs. It never wakes an idle one.
 type upkeep struct {
 	expiredAt, auditedAt time.Duration
+	sweep
 	// The members' records have had so many bytes since each.
 	sinceExpiry, sinceAudit int
 	// forgetting is set while a record that forgets senders is unsaved.
@@ -37,9 +33,7 @@ func (u *upkeep) count(w *waiter) {
 func (l *Leader) pollUpkeep() {
 	l.pollSenders()
 	now := l.member.Now
-	if l.sinceExpiry >= expiryBytes || l.sinceExpiry > 0 && now-l.expiredAt >= timing.ExpiryInterval {
-		l.expireAll()
-	}
+	l.pollExpiry()
 	if l.member.Disputed {
 		l.pollDispute()
 	} else if l.sinceAudit > 0 && now >= l.auditDue() && len(l.forwarded) == 0 { // It would read values that are about to go.
@@ -106,35 +100,4 @@ func (l *Leader) releaseLog() {
 	if len(l.waiters) == 0 && l.member.Replica.LogBytes(l.saved.KeepFrom, l.keepFrom) >= spareLogBytes {
 		l.decide(record.Command{Barrier: &struct{}{}}, nil)
 	}
-}
-
-func (l *Leader) expireAll() {
-	l.expiredAt, l.sinceExpiry = l.member.Now, 0
-	for stream := range l.saved.Flows {
-		l.expire(stream)
-	}
-	l.expireQueues()
-}
-
-// expireQueues applies keep to the values that wait for an output without a host.
-func (l *Leader) expireQueues() {
-	if l.speculative.View.Plan.Epoch != l.saved.View.Plan.Epoch || l.speculative.View.Program != l.saved.View.Program {
-		return
-	}
-	if expiries := l.saved.OutlivedInQueues(l.savedTime()); len(expiries) > 0 {
-		l.decide(record.Command{Expire: expiries}, nil)
-	}
-}
-
-// savedTime has taken the same steps as the ages in the saved ledger.
-func (l *Leader) savedTime() int64 { return l.clock.TimeFor(&l.saved.View.Clock, l.speculative) }
-
-// expire has the log drop what a saved stream no longer keeps, and returns the last such value.
-func (l *Leader) expire(stream int) uint64 {
-	gone := l.saved.Outlived(stream, l.savedTime())
-	id := l.saved.Flows[stream].ID
-	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f judge.StreamProgress) bool { return f.ID == id && f.Dropped < gone }) {
-		l.decide(record.Command{Expire: []record.Expiry{{Flow: id, Through: gone}}}, nil)
-	}
-	return gone
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // OutlivedInQueues returns what the outputs that have no host would not keep at the time now, of the values that wait for them.
-func (l *Ledger) OutlivedInQueues(now int64) (expiries []record.Expiry) {
+// Unless among is nil, it picks the outputs.
+func (l *Ledger) OutlivedInQueues(now int64, among func(c int) bool) (expiries []record.Expiry) {
 	type search struct {
 		stream int
 		after  uint64
@@ -21,7 +22,7 @@ func (l *Ledger) OutlivedInQueues(now int64) (expiries []record.Expiry) {
 	handedOver, found := sync.OnceValue(l.Handover), map[search]uint64{} // Many outputs may wait at the same place.
 	for c := range l.Graph.Components {
 		output, outbox := &l.Graph.Components[c], l.Graph.Nodes[c].Outbox
-		if outbox == graph.None || output.KeepCount == 0 && output.KeepFor == 0 || !l.Expires(outbox) || !l.Unplaced(c) {
+		if outbox == graph.None || among != nil && !among(c) || output.KeepCount == 0 && output.KeepFor == 0 || !l.Expires(outbox) || !l.Unplaced(c) {
 			continue
 		}
 		for edge := range l.Graph.Nodes[c].Edges {

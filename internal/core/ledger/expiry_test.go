@@ -72,7 +72,7 @@ func TestAnExpiryFindsItsEndWithoutReadingTheBacklog(t *testing.T) {
 		}
 	}
 	check(func(now int64) uint64 {
-		expiries := h.OutlivedInQueues(now)
+		expiries := h.OutlivedInQueues(now, nil)
 		if len(expiries) != len(outputs) {
 			return uint64(len(expiries))
 		}

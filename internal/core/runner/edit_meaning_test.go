@@ -364,7 +364,7 @@ func TestAPresentValueGoesWithTheNewerOnesThatKeepDrops(t *testing.T) {
 	o.place(1, 0)
 	o.tell("mode", `"away"`)
 	o.now += 4e9
-	o.command(record.Command{Expire: o.saved.OutlivedInQueues(o.now)})
+	o.command(record.Command{Expire: o.saved.OutlivedInQueues(o.now, nil)})
 	o.sleep("")
 	o.tell("mode", `"night"`)
 	if flow := o.saved.Flows[o.saved.Graph.Outbox("screen")]; flow.Dropped != 1 || flow.Head != 2 {

@@ -133,7 +133,7 @@ func TestAnOutputWithoutAHostDropsTheOutdatedPresentValuesOfEveryDeploy(t *testi
 	o.putWithout(fmt.Sprintf(source, "[in, a, b]"), "out")
 	o.tell("b", "3")
 	o.letPass(time.Hour)
-	o.command(record.Command{Expire: o.saved.OutlivedInQueues(o.now)})
+	o.command(record.Command{Expire: o.saved.OutlivedInQueues(o.now, nil)})
 	o.without()
 	if stream := o.saved.Graph.Outbox("out"); o.saved.Gone(stream) != o.saved.Flows[stream].Head {
 		t.Error("the output keeps a present value that a later one had replaced")

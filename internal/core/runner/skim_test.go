@@ -109,7 +109,7 @@ func TestAnOutputWithoutAHostKeepsNoMoreForHavingSkimmed(t *testing.T) {
 		for n := range 10 {
 			o.tellLater("smoke", fmt.Sprint(n))
 		}
-		for expiries := o.saved.OutlivedInQueues(o.now); len(expiries) > 0; expiries = o.saved.OutlivedInQueues(o.now) {
+		for expiries := o.saved.OutlivedInQueues(o.now, nil); len(expiries) > 0; expiries = o.saved.OutlivedInQueues(o.now, nil) {
 			o.command(record.Command{Expire: expiries})
 			o.command(record.Command{Expire: expiries}) // One that is repeated changes nothing.
 			o.runUntil(o.now)

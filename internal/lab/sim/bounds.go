@@ -83,6 +83,9 @@ func (d *drive) boundCheckpoint(former, description []byte, stored int) {
 	}
 	var before, after struct{ Index uint64 }
 	d.world.must(errors.Join(json.Unmarshal(former, &before), json.Unmarshal(description, &after)))
+	if len(d.entries) == 0 || after.Index <= before.Index || before.Index+1 < d.entries[0].Index { // It ends a copy of another's state.
+		return
+	}
 	if logged := unpackedBytes(d.entries[d.position(before.Index+1):d.position(after.Index+1)]); stored > 2*logged {
 		d.world.fail("unbounded: a checkpoint stores %d bytes of values, after %d of log", stored, logged)
 	}
