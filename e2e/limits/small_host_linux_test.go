@@ -2,9 +2,11 @@ package limits
 
 import (
 	"fmt"
+	"os"
 	"strings"
-	"syscall"
+	"sync"
 	"testing"
+	"time"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -38,9 +40,29 @@ func onSmallHost(t *testing.T, numbers int, await func(*Device)) {
 	d.Deploy(fmt.Sprintf("input \"in\" { type = int }\n%soutput \"out\" { from = [%s] }\n", &program, strings.Join(sizes, ", ")))
 	d.Send("in", fmt.Sprint(numbers))
 	await(d)
-	d.Host.Stop()
-	peak := d.Host.Cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10
-	if t.Logf("of a machine with 96 MiB, the host took %d", peak); peak > 96 {
+	peak := peakThroughStop(d)
+	if t.Logf("of a machine with 96 MiB, the host took %d", peak); peak > 96 || peak == 0 {
 		t.Fail()
 	}
+}
+
+// peakThroughStop stops a host, and returns the most MiB that it has had. The figure that its exit gives is never below this test's own.
+func peakThroughStop(d *Device) int {
+	path, peak := fmt.Sprintf("/proc/%d/status", d.Host.Cmd.Process.Pid), 0
+	look := func() (alive bool) {
+		text, _ := os.ReadFile(path) // One that has ended has no figure.
+		_, rest, _ := strings.Cut(string(text), "VmHWM:")
+		_, err := fmt.Sscan(rest, &peak)
+		return err == nil
+	}
+	look()
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		for look() {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	d.Host.Stop()
+	looking.Wait()
+	return peak >> 10
 }

@@ -42,3 +42,5 @@ The usual least bound of 8 MiB was the first guess, but it lets 170,000 through.
 **Cost.** Such a host no longer runs one expression of that size either, though it might have fitted.
 
 **Test.** `TestManyLargeResultsFitASmallHost` was marked to fail. It keeps its limit of 96 MiB, and now expects the refusal. It also sends the largest lists that pass.
+
+**The test once failed** at 99 MiB, on a loaded machine. It read the figure that a process's exit gives, and Linux counts in that what its parent had when it started it. With 150 MiB more in the test's own process, a host of 55 MiB showed as 198. The test now reads the host's own peak, up to its end.
