@@ -20,3 +20,9 @@ The record and its verdict are as before, so a Body that is stuck resumes under 
 If a wrong clock has dated earlier values after later ones, the search may drop them with those, where the scan stopped at them. They are in truth older than what expires, so that is right.
 
 **Test.** `TestAnExpiryFindsItsEndWithoutReadingTheBacklog` checks the answer and counts the reads at each of 300 ages. It failed before.
+
+## All outputs in one turn
+
+**Found by** the simulator's [bound on a turn](../mixture.md), in 1 of 3,000 seeds: 64 outputs took 1,480 rows. Each search was short, but one turn made them all, every 10 s and before each deploy and plan. So thousands of outputs with backlogs of their own could still have kept every new leader from its first plan.
+
+**Fix.** A sweep searches 32 outputs in a turn. A plan waits only for those that it gives a host, and a deploy for the outboxes whose `keep` it changes and for the queues, which cannot expire until the next plan.

@@ -101,7 +101,7 @@ var mutants = []struct {
 		{"holders/handover.go", "!r.fetchesBesideBlind(holders) && ", ""},
 		{"holders/handover.go", " || standing == nil || !standing.hasLog", " || false && standing == nil"},
 	}},
-	{"a fetch goes into the headroom", mixtureStory, []edit{{"replica/segments.go", "r.room.short() && !credit.Fits(all, r.room.free) || ", "all < 0 || "}}},
+	{"a fetch goes into the headroom", mixtureStory, []edit{{"replica/segments.go", "r.room.short() && !credit.Fits(all, r.room.free) || ", "credit.Fits(all, 0) && false || "}}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},
 	{"a runner keeps state that was never saved", "", []edit{{"runner/estate.go", " || left.version != u.version", ""}}},
 	{"no view goes with the entries", "image-from-before-a-blind-swap", []edit{
