@@ -76,7 +76,7 @@ func TestSubscribersThatStopReadingFitOnABoardAndLoseNothing(t *testing.T) {
 		t.Skip("the race detector multiplies a host's memory")
 	}
 	t.Setenv("GOMEMLIMIT", "112MiB")
-	t.Setenv("GOMAXPROCS", "4") // as on a board
+	t.Setenv("GOMAXPROCS", "32") // as in a small container on a large server
 	h := OpenBrokerHosts(t, 1)[0]
 	frames, publisher := connectMany(t, h, 50), ConnectWire(t, h.Addr, &packets.Connect{})
 	picture := strings.Repeat("x", 4_000_000)

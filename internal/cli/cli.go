@@ -54,7 +54,9 @@ type app struct {
 // Main runs the command line of this process, and returns its exit status.
 func Main(kinds ...component.Kind) int {
 	node.KeepMonitorAwake()
-	node.LimitMemory()
+	if node.LimitMemory(); slices.Contains(os.Args[1:], "run") {
+		node.ShareOneArena()
+	}
 	registry, err := node.Registry(kinds...)
 	if err != nil {
 		fmt.Fprintln(stderr, "bodyline:", err)

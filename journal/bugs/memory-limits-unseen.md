@@ -18,8 +18,6 @@ A lone host was sent 3,000 values of 30 KB, once or twice for each cell:
 | `ulimit -v`, 2 GiB | | | Died | Lived |
 | `ulimit -v`, 3 GiB | | | Lived | Lived |
 
-## Still open
-
-A host with the C library begins with 1.8 GiB of address space, and each further thread can reserve more, which no limit on the heap bounds. It has no test, since that depends on the library. The audit's seed was not replayed.
+A host with the C library still died under `ulimit -v`, since that library reserved an arena for each thread. It [now has one](stalled-subscribers-fill-memory.md#the-peak-grew-with-the-cores), and lived at 2 GiB in three runs of three, where it died again with the arenas allowed. The audit's seed was not replayed.
 
 **Tests.** `TestControlGroupsOfBothVersionsLimitMemory`, `TestResourceLimitsBoundMemory` and `TestEveryCommandKeepsWithinTheMachinesMemory`.

@@ -10,10 +10,18 @@ Reading found a second cause: a delivery that waited kept the whole of its batch
 **Fix.** Deliveries [draw on a pool](../memory-account.md#deliveries) of 32 MiB for each listener, and wait in their queues on disk while it is empty. A delivery that must wait at the listener is copied out of its batch.
 The same run now leaves the host at 148 MiB.
 
-The peak while 50 such subscribers all read again grows with the cores: 171 to 206 MiB with four, 204 to 225 with eight, and 253 to 276 with 32, under a `GOMEMLIMIT` of 112 MiB. We did not trace why. The test's bound of 240 MiB was set on four cores and failed on 32, so the test now gives its host a board's four.
-
 **Tests.** `TestDeliveriesWaitForTheMemoryOfTheirListener` and `TestOnlyStalledSubscribersThatKeepOthersWaitingAreClosed` failed before, and so did `TestSubscribersThatStopReadingFitOnABoardAndLoseNothing` on a real host. `TestTheBrokerHearsThatASlowClientStillReads` covers slow readers.
-An independent tester (a model) judged that the test's four cores hide a growth that users would meet. With a `GOMAXPROCS` of 4 and of 32, 50 subscribers peaked at 175 and 244 MiB, and 150 at 209 and 318. That is open, and has no marked test.
+
+## The peak grew with the cores
+
+While 50 such subscribers all read again, under a `GOMEMLIMIT` of 112 MiB, the host took 171 to 206 MiB with four cores and 253 to 277 with 32. The test was first given four cores, and an independent tester (a model) judged that this hid a growth that users would meet.
+
+**Cause.** We guessed at buffers that Go keeps for each processor, but the collector's trace showed the same heap on both, of at most 107 MB. In a build with the C library, which `go install` makes, the store takes its memory from there. That library keeps what is freed in an arena for each thread, beyond Go's limit. Released binaries are built without it.
+
+**Fix.** Only C code or the environment at a start can change that. So if the arenas could take a quarter of its memory, `run` starts its own program again, in the same process, with `MALLOC_ARENA_MAX=1`. On 32 cores the host then took 176 to 190 MiB in three runs.
+A fixed threshold for mapping did as well (173), but maps and clears each large block anew. **Cost:** on such a host, what a program with its own kinds does before `bodyline.Main` happens twice.
+
+The test now gives its host 32 cores on any machine, and failed so before.
 
 ## Large messages wait (open)
 
