@@ -16,6 +16,13 @@ import (
 func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
+	t.Run("full before it starts", func(t *testing.T) { publishInAFullBody(t, true) })
+	// The broker works ahead of the commit, and may then publish all before the Body is measured. So there may be no wait to report.
+	t.Run("filled by its own messages", func(t *testing.T) { publishInAFullBody(t, false) })
+}
+
+func publishInAFullBody(t *testing.T, hasBallast bool) {
+	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "panel.hcl", `input "in" { type = string }
 		mqtt_out "panel" {
@@ -40,14 +47,20 @@ func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
 		fmt.Fprintf(&lines, "%q\n", payload(n))
 	}
 	Expect(t, 0, "saved", lines.String(), "send", "in", "--dir", h.Dir)
-	// The Body must be full first. The broker works ahead of the commit, and could publish all before that is measured.
-	Expect(t, 0, "saved", strings.Repeat(fmt.Sprintf("%q\n", payload(0)), count/2), "send", "ballast", "--dir", h.Dir)
+	if hasBallast {
+		Expect(t, 0, "saved", strings.Repeat(fmt.Sprintf("%q\n", payload(0)), count/2), "send", "ballast", "--dir", h.Dir)
+	}
 	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	if !hasBallast {
+		Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	}
 	Await(t, h.Dir, "a full Body", func(s bodyline.Status) bool {
 		return strings.Contains(fmt.Sprint(s.Troubles), "the Body is at its limit")
 	})
-	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
-	Expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	if hasBallast {
+		Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+		Expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	}
 	for i := range panels {
 		panels[i] = ConnectWire(t, h.Addr, Lasting(fmt.Sprint(i)))
 	}
