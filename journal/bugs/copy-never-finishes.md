@@ -66,8 +66,24 @@ The cost is that a flood yields for about 30 s in 60 to a holder that is slow by
 The absence of 15 s is tested again. A holder then misses up to 3.8 MB, and the link carries 31 kB a second, so even the whole link needs two minutes.
 Nine of 68 holders took longer than that; of five that were traced, four took about 25 to 30 kB a second. The limit for that absence is therefore four minutes, or half of the link.
 
-**Those changes, `3ec2459f`, are undone.** An independent tester (a model) had a holder catch up beside six cameras. One picture used up each allowance, so a webhook of 2 kB at another input waited for 15 to 19 s, where it had taken 0.6.
-A stalled doorbell is worse than a holder that is rarely late. The fix needs the allowance to be shared fairly among senders first.
+**Those changes, `3ec2459f`, were undone.** An independent tester (a model) had a holder catch up beside six cameras. One picture used up each allowance, so a webhook of 2 kB at another input waited for 15 to 19 s, where it had taken 0.6.
+A stalled doorbell is worse than a holder that is rarely late.
+
+**Each sender now owes for itself.** A send counts as it enters, and a spell's worth is repaid, as in that commit, but the debt is its sender's alone. The debtors share what the pace earns equally, and a sender without debt waits only for the common allowance, as it always did.
+A needed replica again has 12 spells while commits queue.
+
+| Seeds 0 to 499 | Behind after an absence of 5 s | Of 15 s |
+|---|---|---|
+| Before | 4 | 7 |
+| A debt for each sender | 0 | 0 |
+
+| Option | Why it lost (argued) |
+|---|---|
+| One debt, with the least served sender first | The doorbell would still wait out a picture, for up to a spell. |
+| Let a send pass that is under the mean share | At a pace of 4 kB, a webhook of 2 kB is above it. |
+| A debt for each input | A doorbell may share an input with the cameras. |
+
+The broker's clients, and senders that are new for each value, are held only by the common allowance, as before.
 
 **Left.** Without those changes, a tenth of the runs of `narrow-large-state` still missed the 5 s: 125 of 1,200 failed, and then 191 of 2,000.
 In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
@@ -75,4 +91,4 @@ In the dozen that were read, most were working off older values, in batches that
 Two more attempts were not kept. Of 150 seeds, 10 were late before; 14 with connections that hold half as much; and 11 with a first window of 16 KiB and steps from 8 KiB, which also saved 11% fewer values.
 
 **Tests.** The story `catch-up-under-load`. `TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull` and `TestAChaserIsCreditedWithEntriesThatAreTrimmedBehindIt` failed before, and `TestAStandbyThatIsSlowByItselfCostsLittle` bounds the cost.
-`TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` and the test of the longer absence are marked to fail, and `TestKnownMisses` shows the late recoveries.
+`TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` and the test of the longer absence were marked to fail until each sender had its own debt. `TestCamerasShareAChasersPaceAndADoorbellWaitsForNoneOfThem` covers the sharing, and `TestKnownMisses` shows the late recoveries.

@@ -73,7 +73,7 @@ func (l *Leader) enter(w *waitingSend) bool {
 			case shortage == "":
 				l.paths.Admit(&l.speculative.Metadata, input, w.send.Count)
 				l.company.Note(w.send.Sender, credit.Weight(w.send.Count, len(w.send.Values)), l.member.Now)
-				l.pace.Admit(w.send.Count)
+				l.pace.Admit(w.send.Sender, w.send.Count, len(w.send.Values))
 				// The log would reject a gap too, but only after a large value had travelled.
 				if gap := w.send.Gap(max(sender.Cursor, w.link.lastPending(w.send.Sender))); gap != nil {
 					refusal = errorOf(gap)
@@ -108,7 +108,9 @@ func (l *Leader) pollEntrance() {
 			l.keep(w)
 		}
 	}
-	clear(waiting[len(l.waiting):])
+	if clear(waiting[len(l.waiting):]); len(l.waiting) > 0 && l.pace.HasDebtors() {
+		l.member.WakeAt(l.pace.Due())
+	}
 }
 
 // inputOf returns the component that a send adds values to. If there is none, the log has the answer.
@@ -127,7 +129,7 @@ func (l *Leader) shortage(send record.Send, input int) string {
 	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
 		room = 2 * most
 	}
-	switch slow, lagging := l.paths.Slowed(&l.speculative.Metadata, input, send.Count), l.pace.Slowed(send.Count, len(send.Values)); {
+	switch slow, lagging := l.paths.Slowed(&l.speculative.Metadata, input, send.Count), l.pace.Slowed(send.Sender, send.Count, len(send.Values)); {
 	case slow != "":
 		return slow
 	case l.unsavedBytes >= room || l.member.Replica.Congested():

@@ -25,6 +25,8 @@ type chase struct {
 	strained bool
 	// Unless pace is 0, the log may grow by that in a spell, and by allowance just now.
 	pace, allowance int64
+	// owed has the bytes that each sender has entered beyond its equal share of the pace.
+	owed map[uint64]int64
 	// least is the pace that the halvings have left, or 0. taken is what the slowest took in the spell before.
 	least, taken int64
 	// vain counts the paced spells in a row in which a chaser did not gain.
@@ -41,6 +43,36 @@ type intake struct {
 // vainSpells is how often the pace is halved again.
 const vainSpells = 3
 
+// A needed replica has queuedSpells to gain while commits still queue, since older work may be filling the link.
+const queuedSpells = 12
+
+const catchingUp = "a holder is catching up"
+
+// charge counts a send as it enters, since the log shows it only once it is saved. A debt is forgiven only beyond
+// a spell's worth, so that the largest values still pass, one in each spell.
+func (c *chase) charge(sender uint64, bytes int) {
+	if c.pace == 0 {
+		return
+	}
+	if c.owed == nil {
+		c.owed = map[uint64]int64{}
+	}
+	c.owed[sender] = min(c.owed[sender]+int64(bytes), c.pace)
+}
+
+// isOverdrawn reports whether a sender must wait for its own debt. None waits for another's.
+func (c *chase) isOverdrawn(sender uint64) bool { return c.owed[sender]*int64(len(c.owed)) > c.pace/4 }
+
+// repay shares what the pace has earned equally among the debtors.
+func (c *chase) repay(earned int64) {
+	share := earned/int64(max(len(c.owed), 1)) + 1
+	for sender := range c.owed {
+		if c.owed[sender] -= share; c.owed[sender] <= 0 || c.pace == 0 {
+			delete(c.owed, sender)
+		}
+	}
+}
+
 // outruns reports whether the log has had its share for now.
 func (c *chase) outruns(f Replication, logBytes LogBytes) bool {
 	if len(c.chasers) == 0 {
@@ -54,6 +86,7 @@ func (c *chase) outruns(f Replication, logBytes LogBytes) bool {
 	if f.Now >= c.spellAt+timing.ChaseSpell {
 		c.endSpell(f, logBytes)
 	}
+	c.repay(earned)
 	return c.allowance < 0
 }
 
@@ -91,6 +124,8 @@ func (c *chase) endSpell(f Replication, logBytes LogBytes) {
 		if c.vain++; c.needed {
 			c.least = c.least/2 + 1
 		}
+	case c.needed && c.strained && c.vain < queuedSpells:
+		c.vain++
 	default:
 		c.least, c.vain, c.retryAt = 0, 0, f.Now+timing.ChaseRetry
 	}

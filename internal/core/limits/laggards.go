@@ -52,22 +52,31 @@ type Replica struct {
 // LogBytes gives the size of the entries after one index and up to another.
 type LogBytes func(after, upTo uint64) int64
 
-// Due is when the next review is. It needs a timer only while the Pace is Lagging.
+// Due is when the next review is. It needs a timer only while the Pace is Lagging or HasDebtors.
 func (p *Pace) Due() time.Duration { return p.pacedAt + timing.QueueTime/4 }
 
 // Lagging reports whether the last review found that the inputs must wait for a replica.
 func (p *Pace) Lagging() bool { return p.lagging != "" }
 
-// Slowed says why a send of so many values and bytes must wait, or is empty.
-func (p *Pace) Slowed(count, bytes int) string {
+// HasDebtors reports whether a sender may have to wait although the Pace is not Lagging.
+func (p *Pace) HasDebtors() bool { return len(p.owed) > 0 }
+
+// Slowed says why a sender's send of so many values and bytes must wait, or is empty.
+func (p *Pace) Slowed(sender uint64, count, bytes int) string {
 	if count <= p.spared && bytes <= credit.LeastGrant {
 		return ""
+	}
+	if p.lagging == "" && p.isOverdrawn(sender) {
+		return catchingUp
 	}
 	return p.lagging
 }
 
 // Admit counts values that have entered.
-func (p *Pace) Admit(count int) { p.spared -= count }
+func (p *Pace) Admit(sender uint64, count, bytes int) {
+	p.spared -= count
+	p.charge(sender, bytes)
+}
 
 // Review decides whether the inputs wait for a replica until the next one.
 func (p *Pace) Review(f Replication, logBytes LogBytes) {
@@ -76,7 +85,7 @@ func (p *Pace) Review(f Replication, logBytes LogBytes) {
 	}
 	p.pacedAt, p.lagging, p.spared = f.Now, "", trickle
 	if p.outruns(f, logBytes) {
-		p.lagging = "a holder is catching up"
+		p.lagging = catchingUp
 	}
 	for _, r := range f.Replicas {
 		switch pace := p.paces[r.ID]; {

@@ -1,8 +1,11 @@
 package limits
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
 
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -36,10 +39,10 @@ func TestAHolderFarBehindSlowsAFloodButNotATrickle(t *testing.T) {
 		f.Now = pace.Due()
 		pace.Review(f, kibPerEntry)
 	}
-	if flood, few := pace.Slowed(1000, 1000), pace.Slowed(trickle, 100); flood != "shed is not keeping up with the log" || few != "" {
+	if flood, few := pace.Slowed(1, 1000, 1000), pace.Slowed(1, trickle, 100); flood != "shed is not keeping up with the log" || few != "" {
 		t.Errorf("a flood is slowed for %q, and a trickle for %q", flood, few)
 	}
-	if pace.Admit(trickle); pace.Slowed(1, 1) == "" {
+	if pace.Admit(1, trickle, 100); pace.Slowed(1, 1, 1) == "" {
 		t.Error("the trickle has no end")
 	}
 	f.Now, f.Replicas[0].Follows = pace.Due(), false
@@ -123,5 +126,47 @@ func TestAHolderThatHasStalledSetsThePaceOnlyIfItThenCatchesUpSlowly(t *testing.
 		if slow != want {
 			t.Errorf("at %d entries a review, slow is %v", speed, slow)
 		}
+	}
+}
+
+// journal/bugs/copy-never-finishes.md
+func TestCamerasShareAChasersPaceAndADoorbellWaitsForNoneOfThem(t *testing.T) {
+	const cameras, doorbell, picture, ring = 6, 6, 500 << 10, 2 << 10
+	var pace Pace
+	f := Replication{Saved: 1 << 30, Awaited: time.Second, Replicas: []Replica{{ID: 2}}}
+	pace.NoteChasers([]uint64{2}, true, f.Saved, 0)
+	var pictures [cameras]int
+	var readyAt [cameras]time.Duration
+	var rungAt, longest time.Duration
+	enters := func(sender uint64, bytes int) bool {
+		if pace.Slowed(sender, 1, bytes) != "" {
+			return false
+		}
+		pace.Admit(sender, 1, bytes)
+		f.Saved += uint64(bytes >> 10)
+		return true
+	}
+	const settled, end = 20 * time.Second, 80 * time.Second
+	for line := []uint64{0, 1, 2, 3, 4, 5}; f.Now < end; pace.Review(f, kibPerEntry) {
+		var waiting, served []uint64
+		for _, camera := range line {
+			if f.Now < readyAt[camera] || !enters(camera, picture) {
+				waiting = append(waiting, camera)
+			} else if served, readyAt[camera] = append(served, camera), f.Now+3*time.Second; f.Now > settled {
+				pictures[camera]++
+			}
+		}
+		line = append(waiting, served...)
+		if f.Now >= rungAt && enters(doorbell, ring) {
+			longest, rungAt = max(longest, f.Now-rungAt), f.Now+time.Second
+		}
+		f.Now, f.Replicas[0].Match = pace.Due(), f.Replicas[0].Match+40 // 2 MiB in a spell
+	}
+	if longest > timing.ChaseSpell/4+timing.QueueTime {
+		t.Errorf("the doorbell waited for %v", longest)
+	}
+	spells := int((end - settled) / timing.ChaseSpell)
+	if least, most := slices.Min(pictures[:]), slices.Max(pictures[:]); least == 0 || most > least+1 || most*cameras > 2*spells {
+		t.Errorf("in %d spells, the cameras sent %v", spells, pictures)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -14,28 +13,20 @@ func returnOfAWorkingHolder(absence, limit time.Duration) func(uint64) Result {
 	return scripted(3, settings["catch-up-under-load"], func(w *world) { w.returnToAFullLink(absence, limit, w.onlyHostOfANeed) })
 }
 
-func showsAHolderBehind(t *testing.T, seeds uint64, play func(uint64) Result) {
-	unlessShort(t)
-	if t.Parallel(); known.Bug(t, staysBehind) {
-		return
-	}
-	for seed := range seeds {
-		if result := play(seed); result.Failure != "" {
-			t.Fatalf("seed %d: %s", seed, result.Failure)
-		}
-	}
-}
-
 // This holder must also run components. See journal/bugs/copy-never-finishes.md.
 func TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
 	testkit.Long(t)
-	showsAHolderBehind(t, 500, returnOfAWorkingHolder(5*time.Second, 2*settleLimit))
+	unlessShort(t)
+	t.Parallel()
+	requireSeeds(t, 500, returnOfAWorkingHolder(5*time.Second, 2*settleLimit))
 }
 
 // It misses up to 3.8 MB, which is two minutes of its whole link. So it must gain at half of that speed.
 func TestAHolderCatchesUpOnSuchALinkAfterALongerAbsence(t *testing.T) {
 	testkit.Long(t)
-	showsAHolderBehind(t, 500, returnOfAWorkingHolder(15*time.Second, 4*time.Minute))
+	unlessShort(t)
+	t.Parallel()
+	requireSeeds(t, 500, returnOfAWorkingHolder(15*time.Second, 4*time.Minute))
 }
 
 // returnToAFullLink brings a holder back while values of 4 KiB are over six times what the links carry.
