@@ -22,7 +22,7 @@ func TestAWorkerThatAnswersOnStandardOutputIsRefused(t *testing.T) {
 	if r := Attempt(t, "", "health", "--dir", d.Dir); r.Status != 1 || !strings.Contains(r.Stdout, "descriptor 3") {
 		t.Errorf("the refusal has not lasted: %+v", r)
 	}
-	d.Deploy(workerProgram(":"+saysReady+drafts, "type = int"))
+	d.Do("deploy", "--discard", "it", Write(t, "mended.hcl", workerProgram(":"+saysReady+drafts, "type = int"))) // The waiting value is to meet the mended one.
 	Values(t, d.Dir, "out", "7")
 }
 

@@ -273,7 +273,8 @@ func (o *orchard) checkPayloads(d *Device) {
 // editWhatWaits deploys edits that must know which block took a waiting payload, and from which value an action was made.
 func (o *orchard) editWhatWaits(d *Device) {
 	edited := strings.NewReplacer("old-", "new-", "value + 1000", "value + 2000").Replace(d.Do("program"))
-	d.Deploy(regexp.MustCompile(`mqtt://[^"]*`).ReplaceAllString(edited, testbroker.Start(o.t).URL))
+	edited = regexp.MustCompile(`mqtt://[^"]*`).ReplaceAllString(edited, testbroker.Start(o.t).URL)
+	d.Do("deploy", "--discard", "redone", Write(o.t, "edited.hcl", edited)) // whose action has waited through a deploy that noted no maker
 	d.Do("offer", "--add", "cellar,porch,edited")
 	Values(o.t, d.Dir, "doors", `"open"`)
 	o.awaitFailure(d, "gauge", "3131")
