@@ -27,7 +27,7 @@ Against a program of version 6 it goes by `Gist`, unless the block reads other t
 | Work out the old block's sense when it is loaded | Every start of a host would pay for what only a deploy needs. |
 
 **Cost.** During an outage more deploys ask, and a script that makes them needs `--yes`. Each inner block's stored form grows by 27 bytes. In a busy Body such an edit takes a further try or two.
-Twelve tests had required no question for a block that was rewritten or disconnected ahead of waiting values. They now require it, and still check what a confirmed deploy gives.
+Fifteen tests had required no question for a block that was rewritten or disconnected ahead of waiting values. They now require it, and still check what a confirmed deploy gives.
 
 **Values halfway.** A value that enters while the deploy is being tried may meet either program. At first it could also meet one block of each, so one that has passed a changed block now counts as earlier, however late it came.
 That replaces two rules for effects alone, `misreading` and `reset`. Its cost is that two edits on one path ask if [the stretch between them never empties](deploy-asks-on-paths-that-never-empty.md). `TestADeployWaitsForALaterValueThatIsBetweenTwoOfItsEdits` failed before.
@@ -35,13 +35,19 @@ A value that sits in a `delay` between two edited blocks still meets both, as it
 
 ## Present values that are owed
 
-Later seeds showed three more ways, all in a second deploy that came before some block had first run.
+Later seeds showed more ways, all in a second deploy that came before some block had first run.
 
 | Seeds | How it showed | Now |
 |---|---|---|
 | 169, 643, 1695 | An effect or output was removed or rewired before it had taken its present value, and never got it. | It asks, as for a waiting value. |
 | 771 | A new `combine` had yet to take the inputs' last values. A further reader got none, or got one that its dry run had not named. | It asks (`lacksPresent`). |
 | 4259 | A reader that had yet to run did not count as having heard a source, and so acted on it again by a second connection. | It asks (`unheard`). |
+| 346 and 871, once seeds drew new inputs | A `request` or a variable that had yet to run passed an earlier deploy's present value to a reader that was added meanwhile. | It asks, as for a waiting value. |
+
+## A source that is read in another way
+
+At seed 102397 a variable's `get` became its `from` too, and the waiting requests for its value set it. The deploy took the connection for one that it had, since it compared only the sources.
+It now compares what each is read for, in one place for both gained and lost connections (`preview.rewiring`).
 
 ## Effects that a dry run did not name
 

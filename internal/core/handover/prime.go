@@ -21,7 +21,7 @@ type Primer struct {
 	Instances  []component.Instance
 	// Earlier has the Plan's Programs.
 	Earlier map[int]Built
-	// Deployed is set for a component that sees the present, as an effect does. Those before it see this time, as they would for any other.
+	// Deployed is set for a component that sees the present. Those before it see this time, as they would for any other.
 	Deployed time.Time
 
 	picture  int

@@ -21,14 +21,16 @@ type earlier struct {
 	queued Queued
 	// unprimed has the components that have yet to take the present values of an earlier deploy.
 	unprimed handover.Plan
+	// shifts and rewiring are what the deploy changes.
 	shifts   []shift
+	rewiring rewiring
 	// owes is what owing gives for the frontier as it has been moved.
 	owes []bool
 }
 
 // findEarlier moves the frontier of a deploy's last try, if there was one, as far on as the values have come.
 func findEarlier(b *judge.Metadata, k *judge.Carry, unprimed handover.Plan, facts Facts) *earlier {
-	e := &earlier{Metadata: b, flow: flowOf(b.Graph), queued: facts.Queued, unprimed: unprimed, shifts: shiftsOf(b.Graph, k)}
+	e := &earlier{Metadata: b, flow: flowOf(b.Graph), queued: facts.Queued, unprimed: unprimed, shifts: shiftsOf(b.Graph, k), rewiring: rewiringOf(b.Graph, k)}
 	e.Frontier = record.Frontier{Program: b.Graph.Hash, Epoch: b.View.Plan.Epoch, Began: b.Corrected(b.Now()), Last: map[int]uint64{}}
 	if last := facts.Frontier; last != nil && last.Program == e.Program && last.Epoch == e.Epoch {
 		e.Began = last.Began

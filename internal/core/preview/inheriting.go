@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -14,16 +13,7 @@ import (
 
 // inheriting lists the first components to keep, show or act on what a new connection brings from before the deploy.
 func inheriting(e *earlier, k *judge.Carry) (components []int) {
-	g, was := k.Graph, slices.Clone(handover.WithTwins(k.Graph.Components, k.Components))
-	for c := range g.Components {
-		if pairer, paired := shape.Pairer(g.Components, c); paired {
-			was[pairer] = was[c] // In the text, its connections are those of its block.
-		}
-	}
-	isNew := func(edge int) bool {
-		c := g.Edges[edge].Reader
-		return !g.IsInbox(g.Edges[edge].Stream) && isNewConnection(e.Metadata, k, was[c], c, edge-g.Nodes[c].In)
-	}
+	g, isNew := k.Graph, e.rewiring.gained
 	// By component: whether it has yet to emit for something from before the deploy, and whether a new connection brings it that.
 	owes, gets := make([]bool, len(g.Nodes)), make([]bool, len(g.Nodes))
 	for c, old := range k.States {
@@ -35,9 +25,9 @@ func inheriting(e *earlier, k *judge.Carry) (components []int) {
 			owes[g.Edges[edge].Reader] = true
 		}
 	}
-	g.SpreadBy(owes, func(edge int) bool { return !onlyFills(g, edge) && !isNew(edge) })
+	g.SpreadBy(owes, func(edge int) bool { return !onlyFills(g, edge) && !isNew[edge] })
 	for edge, link := range g.Edges {
-		if owes[g.Owner(link.Stream)] && !onlyFills(g, edge) && isNew(edge) {
+		if owes[g.Owner(link.Stream)] && !onlyFills(g, edge) && isNew[edge] {
 			gets[link.Reader] = true
 		}
 	}
@@ -57,38 +47,10 @@ func onlyPassesOn(c *shape.Component) bool {
 	return len(c.Variables()) > 0 || c.Edge == shape.Inner && c.Plain && c.State == ""
 }
 
-// isNewConnection is false for one that the program's text had, though it has a new type, or now comes from a twin or a pairer.
-func isNewConnection(b *judge.Metadata, k *judge.Carry, old, c, input int) bool {
-	before, after := b.Graph.Components, k.Graph.Components
-	link := after[c].From[input].Written(after)
-	if k.Edges[k.Graph.Nodes[c].In+input] != graph.None || len(after[link.Component].Variables()) > 0 {
-		return false
-	}
-	if old == graph.None {
-		return true
-	}
-	return !slices.ContainsFunc(before[readerFor(before, old)].From, func(was shape.Link) bool { return isSameConnection(b, k, was, link) })
-}
-
 // lacksPresent reports whether a new component has yet to take the values that give it a present one, which a further reader would miss.
 func lacksPresent(e *earlier, c int) bool {
 	part := e.unprimed[c]
 	return part != nil && part.New && e.Graph.Components[c].Presents
-}
-
-// readerFor returns the component that has a block's connections, which is its pairer if it has one.
-func readerFor(components []shape.Component, c int) int {
-	if pairer, paired := shape.Pairer(components, c); paired {
-		return pairer
-	}
-	return c
-}
-
-// isSameConnection compares a link of the deployed program with one of the new, as their texts have them.
-func isSameConnection(b *judge.Metadata, k *judge.Carry, was, is shape.Link) bool {
-	before, after := b.Graph.Components, k.Graph.Components
-	was, is = was.Written(before), is.Written(after)
-	return was.Component == k.Components[is.Component] && before[was.Component].Ports[was.Port].Name == after[is.Component].Ports[is.Port].Name
 }
 
 // hearsAnew reports whether an input gets a filter to which the program has yet to publish something from before.

@@ -25,13 +25,17 @@ func overtaken(e *earlier, k *judge.Carry) map[int]string {
 		if !owes[old] || before.Twin || len(before.Variables()) > 0 || before.Shown { // The owner knows those by their blocks.
 			continue
 		}
-		coming := slices.ContainsFunc(slices.Collect(g.Nodes[old].Edges), comes)
+		edges := slices.Collect(g.Nodes[old].Edges)
+		if pairer, paired := shape.Pairer(g.Components, old); paired {
+			edges = slices.AppendSeq(edges, g.Nodes[pairer].Edges)
+		}
+		coming := slices.ContainsFunc(edges, comes)
 		switch {
 		case c == graph.None:
 			if !onlyPassesOn(before) && (coming || before.Edge == shape.Inner || e.isFed(old, owes)) {
 				changed[old] = "earlier values that are still on their way to it"
 			}
-		case losesAny(e, k, old, c, comes):
+		case slices.ContainsFunc(edges, func(edge int) bool { return e.rewiring.lost[edge] && comes(edge) }):
 			changed[old] = "earlier values that are still on their way to it by a connection that goes"
 		case before.Edge == shape.Effect && coming && saysOther(g, k, c) || isRewritten(k, c):
 			changed[old] = "the meaning of earlier values that are still on their way to it, which its new form would judge"
@@ -40,19 +44,6 @@ func overtaken(e *earlier, k *judge.Carry) map[int]string {
 		}
 	}
 	return changed
-}
-
-// losesAny reports whether a kept block no longer reads a connection by which something comes.
-func losesAny(e *earlier, k *judge.Carry, old, c int, comes func(edge int) bool) bool {
-	before, after := e.Graph.Components, k.Graph.Components
-	old, c = readerFor(before, old), readerFor(after, c)
-	for input, was := range before[old].From {
-		stays := slices.ContainsFunc(after[c].From, func(link shape.Link) bool { return isSameConnection(e.Metadata, k, was, link) })
-		if !stays && comes(e.Graph.Nodes[old].In+input) {
-			return true
-		}
-	}
-	return false
 }
 
 // saysOther reports whether a kept effect would make other actions of the same values. Where they go does not count.

@@ -44,6 +44,21 @@ func TestADeployAsksOnlyIfItChangesWhatWaitingValuesHaveYetToMeet(t *testing.T) 
 	}
 }
 
+func TestADeployAsksIfABlockComesToReadAWaitingSourceInAnotherWay(t *testing.T) {
+	t.Parallel()
+	const base = `input "in" { type = int }; input "side" { type = int }; map "far" {; from = in; to = value;}; output "out" { from = it };`
+	const variable, sequence = `variable "it" {; start = 0; from = %s; get = far;}`, `sequence "it" {; from = %s; cancel = %s; steps = [{ wait = "1s", emit = value }];}`
+	for before, after := range map[string]string{
+		fmt.Sprintf(variable, "side"):        fmt.Sprintf(variable, "[far, side]"),
+		fmt.Sprintf(sequence, "side", "far"): fmt.Sprintf(sequence, "far", "side"),
+	} {
+		o := newOwner(t, base+before)
+		o.sleep("far")
+		o.tellLater("in", "1")
+		o.waitsFor(base+after, "it")
+	}
+}
+
 const scene = `input "in" { type = int }; variable "level" { start = 1 }; map "far" {; from = in; to = value;};
 	mqtt_out "say" {; from = %s; topic = "scene/${value}";};`
 
@@ -73,8 +88,10 @@ func TestADryRunNamesAnEffectThatActsThroughTheBodysBroker(t *testing.T) {
 
 func TestADryRunNamesAnEffectBehindAVariableThatHasYetToBegin(t *testing.T) {
 	t.Parallel()
-	const source = `input "in" { type = int }; variable "old" { start = 1 }; variable "level" {; from = old; start = 1;};`
-	o := newOwner(t, `input "in" { type = int }; variable "old" { start = 1 };`)
+	const base = `input "in" { type = int };`
+	const source = base + `variable "level" {; from = in; start = 1;};`
+	o := newOwner(t, base)
+	o.tellLater("in", "5")
 	o.putWithout(source, "level")
 	o.says(source+`http "lamp" {; from = level; url = "http://lamp";}`, false, "any present value of level")
 }
@@ -98,13 +115,13 @@ func TestADeployAsksIfAPresentValueThatIsOwedWouldChangeItsOutcome(t *testing.T)
 }
 
 // See journal/bugs/present-value-sees-its-effects-time.md.
-func TestAnEffectsPresentValueIsJudgedByTheTimeOfItsDeploy(t *testing.T) {
+func TestAPresentValueIsJudgedByItsDeployThoughItsReaderSeesThePresent(t *testing.T) {
 	t.Parallel()
 	const base = `variable "armed" { start = true };`
 	o := newOwner(t, base)
-	o.putWithout(base+fmt.Sprintf(`filter "late" {; from = armed; when = unix(now) > %d;}; http "siren" {; from = late; url = "http://siren";}`, o.now/1e9+60), "siren")
+	o.putWithout(base+fmt.Sprintf(`filter "late" {; from = armed; when = unix(now) > %d;};
+		delay "paced" {; from = late; spacing = "1s";}; output "siren" { from = paced }`, o.now/1e9+60), "paced")
 	o.planAfter(time.Hour)
-	if actions := len(o.outbox("siren")); actions > 0 {
-		t.Errorf("it has %d actions, since its host came late", actions)
-	}
+	o.letPass(time.Minute)
+	o.shows("siren", "")
 }
