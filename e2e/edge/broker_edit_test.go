@@ -41,7 +41,7 @@ output "out" { from = meter }`
 	h.listen(broker, "home/gauge", "4", "4")
 	broker.Burst("home/meter", 5, 6)
 	equal(t, h.recv("out", 2), "5", "6")
-	if listed := fmt.Sprint(h.losses().Unseen); !strings.Contains(listed, "by one that overlaps it") {
+	if listed := fmt.Sprint(h.losses().Unseen); strings.Contains(listed, "by one that overlaps it") { // Mosquitto leaves no gap.
 		t.Errorf("the possible losses are %s", listed)
 	}
 }

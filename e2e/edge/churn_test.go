@@ -170,7 +170,7 @@ func TestEachEditBetweenOverlappingTopicsLeavesAtMostOneGapThroughMovesAndStops(
 	churnTopics(t, true, `"home/meter"`, `"home/+"`, `"home/#"`, `"+/meter"`)
 }
 
-// churnTopics has each edit take the next filters. If those overlap, it may leave one gap, which it must list.
+// churnTopics has each edit take the next filters. If those overlap and it is cut short, it may leave one gap, which it must list.
 func churnTopics(t *testing.T, overlap bool, filters ...string) {
 	broker := testbroker.Start(t, "allow_duplicate_messages "+fmt.Sprint(overlap))
 	edits, rollbacks, gaps := 0, 0, 0
@@ -230,7 +230,7 @@ func churnTopics(t *testing.T, overlap bool, filters ...string) {
 	}
 	c.shuffled(catchUp, c.edit, c.rename, c.move, undo, restart)
 	listed := fmt.Sprint(c.losses().Unseen)
-	if strings.Contains(listed, "by one that overlaps it") != overlap {
+	if isListed := strings.Contains(listed, "by one that overlaps it"); isListed && !overlap || gaps > 0 && !isListed {
 		t.Errorf("after %d gaps, the possible losses are %s", gaps, listed)
 	}
 	for _, trouble := range c.status().Troubles {

@@ -35,8 +35,10 @@ type connection struct {
 
 	// mu guards the rest, which the client's reader uses.
 	mu sync.Mutex
-	// doubling is that of the session, until its queue has emptied.
-	doubling []string
+	// doubling is that of the session, until its queue has emptied. afterSplice is set if that is an earlier connection's splice.
+	doubling    []string
+	afterSplice bool
+	splicing    splicing
 	// queued are the filters that the session had before this connection, and asked those that this run has subscribed to.
 	queued, asked []string
 	// flagged is set if the subscriptions are live ones.
@@ -60,8 +62,8 @@ func (l *listening) newConnection() *connection {
 	return &connection{
 		listening: l, ready: make(chan struct{}), unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull),
 		stalled: make(chan struct{}), toConfirm: make(chan struct{}, 1), unconfirmed: map[uint16]bool{},
-		doubling: l.session.Doubling,
-		replays:  replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying, ignored: l.session.Ignored},
+		doubling: l.session.Doubling, afterSplice: l.session.Spliced,
+		replays: replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying, ignored: l.session.Ignored},
 	}
 }
 
@@ -251,7 +253,9 @@ func (c *connection) admit(received *mqttclient.Message) (a admission, taken boo
 	switch wanted := matches(c.filters, received.Topic); {
 	case !wanted && received.Topic == versionTopic:
 		m = device.Message{Notice: new(versionMessage), Packet: m.Packet, Duplicate: m.Duplicate}
-	case countMatches(c.doubling, received.Topic) > 1 && (c.flagged || !received.Retain):
+	case c.splicing.isSpare(received):
+		m = aside(copiedMessage, m)
+	case countMatches(c.doubling, received.Topic) > 1 && (c.flagged || !received.Retain) && c.mayBeCopy(received):
 		m = aside(doubledMessage, m)
 	case !c.sortRetained(&m), !wanted && matches(c.subscribed, received.Topic):
 		m = aside(copiedMessage, m)

@@ -104,10 +104,11 @@ func TestAnEditBetweenOverlappingTopicsDoublesNothingAtAnOldBroker(t *testing.T)
 func TestOnlyAnEditBetweenOverlappingTopicsListsAGap(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
-	s := listen(t, broker, broker.URL, `"b/c", "d"`)
+	url := broker.Old() // which cannot splice them
+	s := listen(t, broker, url, `"b/c", "d"`)
 	for i, filters := range []string{`"a","b/c","e"`, `"a","b/+"`} {
 		s.Stop()
-		s = s.Edited(intInput, broker.URL, filters).Start()
+		s = s.Edited(intInput, url, filters).Start()
 		saveUntilMarked(s, `"Filters":[`+filters+`]`)
 		if listed := s.HasMissed(editGap); listed != (i == 1) {
 			t.Errorf("after the edit to %s, a possible loss is listed: %v", filters, listed)
@@ -137,8 +138,8 @@ func TestAnEditThatNobodyConfirmedKeepsTheEarlierTopic(t *testing.T) {
 		broker.Publish("d/c", "2", true)
 		s.SaveUntil("2")
 		saveUntilMarked(s, `"+/c"`)
-		if rig.Equal(t, s.Emitted, "0", report, "1", "2"); !s.HasMissed(editGap) {
-			t.Error("the gap is not listed")
+		if rig.Equal(t, s.Emitted, "0", report, "1", "2"); s.HasMissed(editGap) != (url != broker.URL) {
+			t.Error("a gap is listed, though there was none, or the other way round")
 		}
 	}, "allow_duplicate_messages true")
 }
@@ -319,15 +320,18 @@ func TestEditsOfOverlappingTopicsUnderTrafficRepeatNothing(t *testing.T) {
 		saveUntilMarked(s, `"Filters":[`+filters+`]`, `"Options":"live"`)
 		s.SaveMessages(20)
 	}
-	last := -1
+	last, gaps := -1, 0
 	for _, text := range s.Emitted {
-		if n, err := strconv.Atoi(text); err != nil || n <= last {
-			t.Fatalf("%s came after %d", text, last)
-		} else {
-			last = n
+		n, err := strconv.Atoi(text)
+		if n > last+1 {
+			gaps++
 		}
+		if err != nil || n <= last || gaps > 1 && !s.HasMissed(editGap) {
+			t.Fatalf("%s came after %d", text, last)
+		}
+		last = n
 	}
-	if !s.HasMissed(editGap) || !s.HasMissed("subscribe anew") {
-		t.Error("the gaps are not listed")
+	if !s.HasMissed("subscribe anew") {
+		t.Error("the gap is not listed")
 	}
 }

@@ -24,8 +24,9 @@ type session struct {
 	Filters []string
 	// Former are the latest that it has given up. It may still have them, or a broker that crashes may bring them back.
 	Former []string `json:",omitempty"`
-	// Doubling are overlapping filters from before version 6, for which its queue may have copies.
+	// Doubling are overlapping filters, for which its queue may have copies. Unless Spliced is set, they are from before version 6.
 	Doubling []string `json:",omitempty"`
+	Spliced  bool     `json:",omitempty"`
 	// Options says how its subscriptions treat retained messages.
 	Options options `json:",omitempty"`
 	// Replaying is set while it may hold retained messages that a plain subscription has brought.

@@ -10,7 +10,7 @@ import (
 // This file gives a session the input's subscriptions. The bookmark is saved before each step that
 // adds something, so whenever a host dies, it covers all that the broker may have.
 //
-// No two subscriptions ever overlap. A broker may send a message once for each that it matches,
+// Outside a splice, no two subscriptions overlap. A broker may send a message once for each that it matches,
 // and a copy looks like an equal new message.
 
 // subscribe gives the session the input's filters and no others, and returns once its queue has emptied.
@@ -32,7 +32,32 @@ func (c *connection) subscribe() error {
 // change follows any edit of the filters. One that a new filter overlaps goes first, and the rest go last.
 func (c *connection) change() error {
 	added, dropped := without(c.subscribed, c.session.Filters), without(c.session.Filters, c.subscribed)
-	replaced := c.session.replaced(c.subscribed)
+	replaced, replace := c.session.replaced(c.subscribed), c.endFirst
+	if c.session.Spliced { // That was cut short.
+		replaced = replacedBy(c.subscribed, c.session.Filters)
+	} else if c.canSplice(replaced) {
+		replace = c.splice
+	}
+	if err := replace(replaced, added); err != nil {
+		return err
+	}
+	if err := c.client.Unsubscribe(c.ctx, without(dropped, replaced)...); err != nil {
+		return err
+	}
+	err := c.drain(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.emptied, c.earlier, c.doubling, c.splicing = true, nil, nil, splicing{}
+	})
+	if err != nil {
+		return err
+	}
+	c.session.Former, c.session.Doubling, c.session.Spliced = c.session.Former[max(0, len(c.session.Former)-maxFormer):], nil, false
+	return c.remember(c.subscribed)
+}
+
+// endFirst ends the replaced filters, if there are any, before it subscribes. That leaves a gap.
+func (c *connection) endFirst(replaced, added []string) error {
 	if len(replacedBy(c.subscribed, c.session.Filters)) > 0 {
 		if err := c.marks.MayHaveMissed(c.ctx, mayMissEdit); err != nil {
 			return err
@@ -48,22 +73,7 @@ func (c *connection) change() error {
 	if err := c.remember(slices.Concat(without(c.session.Filters, replaced), added)); err != nil {
 		return err
 	}
-	if err := c.swap(c.session.Former, first); err != nil {
-		return err
-	}
-	if err := c.client.Unsubscribe(c.ctx, without(dropped, replaced)...); err != nil {
-		return err
-	}
-	err := c.drain(func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.emptied, c.earlier, c.doubling = true, nil, nil
-	})
-	if err != nil {
-		return err
-	}
-	c.session.Former, c.session.Doubling = c.session.Former[max(0, len(c.session.Former)-maxFormer):], nil
-	return c.remember(c.subscribed)
+	return c.swap(c.session.Former, first)
 }
 
 // swap ends some subscriptions, and then subscribes to filters, or renews them.

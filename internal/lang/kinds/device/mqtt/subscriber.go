@@ -34,6 +34,8 @@ type subscriber struct {
 	reader   *device.Reader
 	// isConfirmed is set if the deploy has asked about any gap that its filters leave.
 	isConfirmed bool
+	// splices is set if its edits may avoid that gap.
+	splices bool
 }
 
 func BuildIn(b component.Builder) component.Processor {
@@ -41,7 +43,7 @@ func BuildIn(b component.Builder) component.Processor {
 		return buildOwnIn(b)
 	}
 	s := &subscriber{broker: newBroker(b), retained: device.Choice(b, "retained", "changed", "changed", "first", "ignore", "always")}
-	s.filters, s.isConfirmed = filtersOf(b), b.Language() >= askedSince
+	s.filters, s.isConfirmed, s.splices = filtersOf(b), b.Language() >= askedSince, b.Language() >= splicedSince
 	s.checkFilters(b)
 	b.State(value.IntType)
 	s.reader = device.NewReader(b, component.Var{Name: "topic", Type: value.StringType})

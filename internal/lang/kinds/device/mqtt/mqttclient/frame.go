@@ -20,7 +20,7 @@ const (
 var errNotMQTT = errors.New("what the broker sent is not MQTT")
 
 // readFrame reads one packet, and discards what it has past limit. It leaves out the properties of a PUBLISH,
-// which could take the payload's room.
+// which could take the payload's room, other than its first subscription identifier.
 func (d dialect) readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
 	first, err := r.ReadByte()
 	if err != nil {
@@ -37,7 +37,7 @@ func (d dialect) readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
 	rest := remainder{r: r, left: int(size)}
 	if d.hasProperties && first>>4 == packets.PUBLISH {
 		head = rest.publishHead(first)
-		if rest.skip(rest.varint()); rest.err != nil {
+		if head = append(head, rest.identifierAlone()...); rest.err != nil {
 			return nil, rest.err
 		}
 	}
@@ -93,17 +93,50 @@ func (p *remainder) varint() int {
 	return int(n & maxFrame)
 }
 
-// publishHead reads the topic and number of a PUBLISH, and returns them with an empty list of properties.
+// publishHead reads the topic and number of a PUBLISH.
 func (p *remainder) publishHead(first byte) []byte {
 	topic := p.length()
 	count := topic
 	if qos := first >> 1 & 3; qos > 0 {
 		count += 2
 	}
-	head := make([]byte, 2+count+1)
+	head := make([]byte, 2+count, 2+count+1)
 	binary.BigEndian.PutUint16(head, uint16(topic))
 	if p.claim(count) {
 		_, p.err = io.ReadFull(p.r, head[2:2+count])
 	}
 	return head
+}
+
+// identifierAlone reads the properties of a PUBLISH, and returns a list that has only its first subscription identifier, if any.
+func (p *remainder) identifierAlone() []byte {
+	size, identifier := p.varint(), 0
+	end := p.left - size
+	for p.left > end && p.err == nil && identifier == 0 {
+		switch kind, _ := p.ReadByte(); kind {
+		case packets.PropSubscriptionIdentifier:
+			identifier = p.varint()
+		case packets.PropPayloadFormat:
+			p.skip(1)
+		case packets.PropTopicAlias:
+			p.skip(2)
+		case packets.PropMessageExpiry:
+			p.skip(4)
+		case packets.PropUser:
+			p.skip(p.length())
+			p.skip(p.length())
+		case packets.PropContentType, packets.PropResponseTopic, packets.PropCorrelationData:
+			p.skip(p.length())
+		default:
+			p.skip(p.left - end)
+		}
+	}
+	if p.left < end && p.err == nil {
+		p.err = errNotMQTT
+	}
+	if p.skip(max(p.left-end, 0)); identifier == 0 {
+		return []byte{0}
+	}
+	property := binary.AppendUvarint([]byte{packets.PropSubscriptionIdentifier}, uint64(identifier))
+	return append([]byte{byte(len(property))}, property...)
 }

@@ -13,11 +13,11 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 )
 
-func TestAMessagesPropertiesAreLeftOut(t *testing.T) {
-	// Topic a, number 7, identifier 2, a user property, identifier 300, and payload x.
-	packet := []byte{0x32, 19, 0, 1, 'a', 0, 7, 12, 11, 2, 38, 0, 1, 'k', 0, 1, 'v', 11, 0xac, 2, 'x'}
+func TestAMessagesPropertiesAreLeftOutButForItsFirstIdentifier(t *testing.T) {
+	// Topic a, number 7, a user property, identifier 2, identifier 300, and payload x.
+	packet := []byte{0x32, 19, 0, 1, 'a', 0, 7, 12, 38, 0, 1, 'k', 0, 1, 'v', 11, 2, 11, 0xac, 2, 'x'}
 	frame, err := version5.readFrame(bufio.NewReader(bytes.NewReader(packet)), maxHeaders)
-	if want := []byte{0x32, 7, 0, 1, 'a', 0, 7, 0, 'x'}; err != nil || !bytes.Equal(frame.Bytes(), want) {
+	if want := []byte{0x32, 9, 0, 1, 'a', 0, 7, 2, 11, 2, 'x'}; err != nil || !bytes.Equal(frame.Bytes(), want) {
 		t.Fatalf("got %q: %v", frame, err)
 	}
 }

@@ -114,6 +114,8 @@ type Subscription struct {
 	QoS byte
 	// Live asks for none of the messages that the broker has retained. Each message then has its publisher's retain flag.
 	Live bool
+	// Identifier, unless it is 0, comes with each message that the subscription brings. Version 3.1.1 lacks it too.
+	Identifier int
 	// Ends has filters to unsubscribe from first, in the same write. The answer to that is not awaited.
 	Ends []string
 }
@@ -135,6 +137,9 @@ func (c *Client) Subscribe(ctx context.Context, how Subscription, filters ...str
 		}
 	}
 	request := &packets.Subscribe{PacketID: c.nextID(), Properties: &packets.Properties{}}
+	if how.Identifier != 0 {
+		request.Properties.SubscriptionIdentifier = &how.Identifier
+	}
 	for _, filter := range filters {
 		options := packets.SubOptions{Topic: filter, QoS: how.QoS}
 		if how.Live {
