@@ -95,6 +95,20 @@ func TestATurnAbsorbsOnlyTheLatenessOfACommandThatWouldHaveWaitedForIt(t *testin
 	}
 }
 
+// See journal/bugs/expiry-up-to-a-second-late.md.
+func TestAHoldUpOfUnderASecondAgesTheLaterTurnsOfASpacing(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, fromPhone+`delay "it" {; from = phone; spacing = "12s";}`+actOnIt)
+	start := o.now
+	for range 3 {
+		o.publish("1", 0)
+	}
+	o.planAfter(12*time.Second + 800*time.Millisecond)
+	o.without()
+	o.live(o.now + int64(time.Minute))
+	o.bornAt(start, 0, 12, 24)
+}
+
 func TestAHistoryDatesAMessageByItsEntryAndThePlannedWaits(t *testing.T) {
 	t.Parallel()
 	const waits = `delay "first" {; from = %s; for = "2m";}; output "seen" { from = first };

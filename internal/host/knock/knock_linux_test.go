@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func must(t *testing.T, err error) {
@@ -67,6 +69,22 @@ func TestAKnockFromAnAddressThatNoRouteHasIsForged(t *testing.T) {
 	client := missReset(t, d, "127.0.0.2")
 	if d.round(); len(forged) == 0 || (<-forged).String() != client.RemoteAddr().String() {
 		t.Error("no packet came from the address that the client had dialled")
+	}
+}
+
+func TestAClientOfASecondAddressLearnsOfAResetWithoutPrivileges(t *testing.T) {
+	const deaf = "the client still waits"
+	if t.Parallel(); known.Bug(t, deaf) {
+		return
+	}
+	d, err := Listen(":0", func(_, _ netip.AddrPort) {})
+	must(t, err)
+	defer d.Close()
+	client := missReset(t, d, "127.0.0.2")
+	keep(t, client, math.MaxUint32)
+	must(t, client.SetReadDeadline(time.Now().Add(4*every)))
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Error(deaf)
 	}
 }
 

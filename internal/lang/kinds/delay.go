@@ -158,7 +158,7 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 			ctx.Delete(unspacedKey)
 		}
 		ctx.SetTimer("", later(now, d.spacing))
-		heldUp := now.Sub(turn).Truncate(time.Second) // or each timer's own milliseconds would add up
+		heldUp := now.Sub(turn).Truncate(50 * time.Millisecond) // or each timer's own milliseconds would add up
 		b.SetLateness("", late.Spaced(d.spacing, heldUp))
 	} else if q.length() > 0 {
 		due, late = oldestDue(&q, by)

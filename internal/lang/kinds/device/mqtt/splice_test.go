@@ -15,6 +15,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -177,4 +178,33 @@ func TestEditsAmidRunsOfEqualMessagesMissAndDoubleNone(t *testing.T) {
 		t.Errorf("the input gave %d values for %d messages", len(s.Emitted), len(want))
 	}
 	t.Logf("%d edits passed %d messages", *edits, len(want))
+}
+
+// An input at QoS 0 does not ask which broker it has, and so stands for one at any other.
+func TestAnEditBetweenOverlappingTopicsMissesNothingAtAnotherBroker(t *testing.T) {
+	const missed = "the input has missed a message"
+	if t.Parallel(); known.Bug(t, missed) {
+		return
+	}
+	const input = `mqtt_in "it" { ; broker = %q ; topics = ["a", %q] ; type = int ; qos = 0 ; }`
+	broker := testbroker.Start(t)
+	var editing atomic.Bool
+	var steps atomic.Int64
+	url := amidRequests(t, broker, func() bool {
+		if editing.Load() && steps.Add(1) == 2 {
+			broker.Publish("b/c", "1", false)
+		}
+		return true
+	})
+	broker.Publish("a", "0", true)
+	s := rig.New(t, input, url, "b/c").Start()
+	s.SaveUntil("0")
+	s.Stop()
+	editing.Store(true)
+	s = s.Edited(strings.Replace(input, `"a", %q`, `%q`, 1), url, "b/+").Start()
+	saveUntilMarked(s, `"Filters":["b/+"]`)
+	broker.Publish("b/c", "2", false)
+	if s.SaveUntil("2"); !slices.Contains(s.Emitted, "1") {
+		t.Error(missed)
+	}
 }
