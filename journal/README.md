@@ -133,6 +133,7 @@ today's are in [performance](../docs/performance.md).
 | [Foretelling a commit](foretelling.md) | A follower obeys the broker once it and the leader have synced. |
 | [One commit for a crowd's waves](wave-gathering.md) | A small step awaits the waves that other hosts sent with it. |
 | [The cost of waking, and the order of a round](wake-ups.md) | A busy loop waits in its own poller, and batches leave before the next step. |
+| [Checking an expiry from outside](command-check.md) | Real clients behind links that fail beneath TCP, and a quote for each lost command. |
 | [One date for repeats](one-date-for-repeats.md) | Only a client's reply moves it, and a repeat without one is old. |
 | [Who reaches the broker](broker-access.md) | The certificate is in the log. |
 | [The broker's passwords](broker-passwords.md) | The log has a slow hash, and a quick one sealed for each host that serves. |

@@ -1,6 +1,7 @@
 # An input's subscriptions never overlap
 
 **Decision.** At an outside broker, `mqtt_in` refuses topics that overlap in part. An edit between overlapping topics asks, ends the old subscription before it makes the new one, and lists the gap as a possible loss.
+At Mosquitto, such an edit has since become [a splice without a gap](bugs/overlapping-edit-misses-messages.md).
 
 ## The problem
 

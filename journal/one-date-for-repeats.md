@@ -5,7 +5,7 @@ Three kinds were still taken for new: [a clean session's](bugs/clean-repeat-outl
 
 **Decision.** A session has one date, its *backstop*, and every repeat counts from there. A session starts without one, and its repeats then count as a year old.
 Only proof moves the date: the client replies to a packet that it cannot have known of earlier. That is a delivery's first sending above QoS 0, or the PUBREC of its own message.
-TCP keeps order, so the client has then heard every earlier answer, and has sent the repeats that it owed. The date becomes that of the oldest message which the broker took after it ordered that packet.
+TCP keeps order, so the client has then heard every earlier answer, and has sent the repeats that it owed, [if a new message has followed them](bugs/repeats-in-turn-pass-for-new.md). The date becomes that of the oldest message which the broker took after it ordered that packet.
 If there is none, the session is *settled*, and the date follows the client's pings until its next message or the end of its connection.
 
 | Option | Why not, on paper |

@@ -34,10 +34,15 @@ A value that waits through an edit is read by the new program's note. If the edi
 
 **Tests.** `TestACallLearnsOfAFailureWhoseIDLiesInAnInnerRecord` was marked to fail. `TestACallLearnsOnlyOfItsOwnFailureBesideAQuotedID` has both ids in one value, and `TestAProgramSaysWhichInnerRecordHasACallsOwnID` has the rule.
 
+## An id that passes a function, an index or a join
+
+An independent tester (a model) showed that `value["order"]` was enough to hide the id, and so was a join with a source that has no calls.
+
+**Fix.** What matters is only that a field cannot hold another call's id. So the compiler also accepts whatever is made from the call's own id and constants alone, and at a join a way that has a constant there. It follows an index by a constant text, and `merge`.
+`TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved`, `TestACallLearnsOfAFailureWhoseIDAnIndexHasMoved` and `TestACallLearnsOfAFailureBehindAJoinWithASourceWithoutCalls` were marked to fail.
+
 ## Still open
 
-The compiler follows no function, `for` or index, and no `parse`, `script` or custom kind. A call whose id has come into an inner record that way still gets 504 if it fails there, which is true but unhelpful. To keep `call` at the top of the value avoids it.
-An independent tester (a model) showed that an index as plain as `value["order"]` is enough, and so is a join with a source that has no calls, such as `from = [wrapped, other]`, since all ways must agree.
-To pass over such a source would be a few lines, but its values may quote another call's id in the same field, which would bring back the wrong answer above.
-
-`TestACallLearnsOfAFailureWhoseIDAFunctionHasMoved`, `TestACallLearnsOfAFailureWhoseIDAnIndexHasMoved` and `TestACallLearnsOfAFailureBehindAJoinWithASourceWithoutCalls` are marked to fail.
+The compiler follows no list or `for`, no other function of a whole record, and no `parse`, `script` or custom kind. Nor does it pass a join at which another source puts its own text in the id's field, since that may quote a call.
+A call whose id has come into an inner record that way still gets 504 if it fails there, which is true but unhelpful. To keep `call` at the top of the value avoids it. Only a call that travels beside each value would cover them all.
+`TestACallLearnsOfAFailureWhoseIDHasBeenInAList` is marked to fail.

@@ -15,9 +15,22 @@ Now nothing is created under `/dev`, except in `/dev/shm`, or under a name that 
 
 The rest is kept in the host's memory, and is dropped if the port is plugged in anew. So a stump still meets the next line if the host restarts while its port is stuck.
 
+## The rest was written however late
+
+An independent tester (a model) then showed that an UNLOCK became a whole line 20 s after its expiry.
+
+**Fix.** A line is begun only while the port's buffer is empty, so a real port takes any of up to about 4 KiB whole. No write goes on past its line's expiry.
+If a line has expired in part all the same, every later newline would end it in some way. So later actions wait, with the reason, until the device is plugged in anew or the host restarts.
+
+| Option | Why not, on paper |
+|---|---|
+| End the stump with a byte that spoils it | No byte does that for every device. One that reads `SET 020` up to its first non-digit would obey. |
+
+**Tests.** `TestALineThatAPortTookInPartIsNotFinishedAfterItsExpiry` was marked to fail. `TestNoLineIsBegunBehindOneThatAPortHasYetToSend` plays the kernel's count, since no real port was at hand.
+
 ## Still open
 
-An independent tester (a model) then showed that the rest is written however late: an UNLOCK became a whole line 20 s after its expiry, and after `settle drop`. The fix stays, since the old bug was worse. It sent the same stump just as late, and lost the next command with it, unreported.
-Once a stump is in the port's buffer, every later newline ends it in some way. The remedy is to make none, by writing a line only while the port's output queue is empty. A pseudo-terminal always says that it is, so that needs a real port to test. `TestALineThatAPortTookInPartIsNotFinishedAfterItsExpiry` is marked to fail.
+One whole line can lie in the buffer of a port that has stuck. It counts as done, and goes out if the port moves again. Flushing it could leave the device a stump, and nothing could be tried on a real port.
+`TestALineThatAStuckPortsBufferHoldsPastItsExpiryIsNotDone` is marked to fail. An effect does not hear of `settle drop` either, so a stump without an expiry is finished after that too.
 
-**Tests.** `TestACommandWaitsForAPortThatIsUnplugged` and `TestALineThatAPortTookInPartIsFinishedBeforeTheNext`.
+**Tests** of the first two: `TestACommandWaitsForAPortThatIsUnplugged` and `TestALineThatAPortTookInPartIsFinishedBeforeTheNext`.

@@ -18,4 +18,5 @@ A call keeps the failures of up to four components. At first the id could lie at
 
 **Test.** `TestARepeatedCallLearnsOfAFailureThatHasBeenRead` failed before.
 
-**Still open.** A failure of over 320 KiB is stored beside the log, so the judge cannot see its id. Its maker would have to name the call in the record. `TestARepeatedCallLearnsOfALargeFailureThatHasBeenRead` is marked to fail.
+**Large failures.** One of over 320 KiB is stored beside the log, so the judge could not see its id. From version 7, the host that stores it adds the id to the part that stays in the log, as the field `call`. It does that off the loop, also for a value too large to be saved as JSON.
+`TestARepeatedCallLearnsOfALargeFailureThatHasBeenRead` was marked to fail, and `TestARepeatedCallLearnsOfAPackedFailureThatHasBeenRead` is new.

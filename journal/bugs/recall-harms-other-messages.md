@@ -54,14 +54,32 @@ A lock got UNLOCK on a link that worked one way, and two commands waited behind 
 
 **Fix.** Commands in doubt never share a report with other drops. At first their wording told them apart, and now the caller names the kind. That is not stored, so a new leader reports what it inherits before it counts another drop. The test is `TestACommandInDoubtIsReportedApartFromThoseThatWereDropped`.
 
+Each command in a report is now [quoted](commands-vanish-unreported.md).
+
+## A client that missed the reset was deaf
+
+It heard nothing until it next sent, at the latest its next ping, and fresh commands expired meanwhile.
+
+**Fix.** The host knocks at the client twice a second, for as long as its keep-alive, or for an hour if it has none. A knock is the first packet of a connection from the old port. The client's kernel answers that with an acknowledgement, and the host's with a reset.
+No socket can be bound to a port at which another listens, so each door binds a spare one first. That cannot choose its source address, so for the Body's address the host forges the packet, as it does after a move.
+
+| Option | Why not, on paper |
+|---|---|
+| `SO_REUSEPORT`, even for a moment | A guest's command runs as the same user, and could then listen at the port and take passwords. |
+| Dial again from the connection's own socket | The kernel takes its port away at the reset. |
+| Probe the link before each command | Every command after a silence would cost a round trip, and a link can still die just after the probe. |
+
+**Tests.** `TestALockThatMissedAResetLearnsOfItWhenItsLinkReturns` was marked to fail. Those of package `knock` are new. Only Linux's stack was tried as the client's.
+
 ## Still open
 
 The recall stays, since an UNLOCK that acts late and unreported is worse than these. Each of them is reported.
 
-- **A client that missed the reset is deaf until it next sends,** at the latest its next ping, and commands can expire meanwhile. One without a keep-alive may stay deaf. The marked test is `TestALockThatMissedAResetLearnsOfItWhenItsLinkReturns`.
-  Dialling the client from the old port would make its kernel find out. That needs `SO_REUSEPORT` on the listening port, which may let another process of the same user listen there, so it was not built. A forged packet, as after a move of the Body's address, needs privileges.
+- **A client is still deaf if no knock can be sent:** on macOS, or if it dialled a second address of a host that listens at all of them and lacks `CAP_NET_RAW`. Giving that address its own `--mqtt` avoids the latter. The marked test is `TestAClientOfASecondAddressLearnsOfAResetWithoutPrivileges`.
 - **A message without an expiry is in doubt if the link dies, or its reader stops, while that shares it with a command.** At QoS 0, or at QoS 2 in a clean session, sending it again could double it. The marked test is `TestACleanSessionAtQoS2GetsWhatSharedTheLinkWithARecalledCommand`.
-- **A report counts a client's commands that expire within 5 s, but quotes only the last.** A report for each would let one flood push all else out of `errors`. The marked test is `TestEachOfSeveralExpiredCommandsIsQuoted`.
+
+No broker can avoid the second for one publisher's messages that take turns faster than a pair in two round trips. They must keep their order, so either they share the link or the commands expire on a healthy one, as above.
+Once they share it, only a reset takes the command back, and lost bytes look like a lost acknowledgement. That proof does not cover slower traffic, or that of different publishers, which could pass each other. There a broker could do better, and this one shares the link all the same once it has seen that work.
 
 ## Tests that the first fix had weakened
 
