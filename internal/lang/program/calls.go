@@ -6,7 +6,6 @@ import (
 
 	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
-	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -54,6 +53,9 @@ func recordWith(field string, inner idPlaces) idPlaces {
 
 // noteInnerCalls sets each component's CallIn.
 func noteInnerCalls(ordered []*declaration, shapes []shape.Component) {
+	if !slices.ContainsFunc(shapes, takesCalls) {
+		return
+	}
 	emitted := make([]idPlaces, len(shapes))
 	for c, d := range ordered {
 		component, first := &shapes[c], true
@@ -74,12 +76,16 @@ func noteInnerCalls(ordered []*declaration, shapes []shape.Component) {
 		if len(path) > 1 {
 			component.CallIn = path[:len(path)-1]
 		}
-		if component.Edge == shape.Input && len(component.From) == 0 && record.CarriesCall(component.Inbox) {
+		if takesCalls(*component) {
 			emitted[c] = recordWith(record.CallField, idPlaces{whole: ownID})
 		} else if !first {
 			emitted[c] = taken.through(d)
 		}
 	}
+}
+
+func takesCalls(c shape.Component) bool {
+	return c.Edge == shape.Input && len(c.From) == 0 && record.CarriesCall(c.Inbox)
 }
 
 // through returns the places in what a component emits.
@@ -153,21 +159,8 @@ func (p idPlaces) merged(records []hclsyntax.Expression) (result idPlaces) {
 // at returns the places in a part of the value.
 func (p idPlaces) at(path hcl.Traversal) idPlaces {
 	for _, step := range path {
-		if p.whole != 0 {
-			break
-		}
-		switch step := step.(type) {
-		case hcl.TraverseRoot:
-			p = p.fields[step.Name]
-		case hcl.TraverseAttr:
-			p = p.fields[step.Name]
-		case hcl.TraverseIndex:
-			if step.Key.Type() != cty.String || step.Key.IsNull() {
-				return idPlaces{}
-			}
-			p = p.fields[step.Key.AsString()]
-		default:
-			return idPlaces{}
+		if p.whole == 0 {
+			p = p.fields[expr.StepName(step)]
 		}
 	}
 	return p
