@@ -8,5 +8,6 @@
 A runner that passes on a backlog of large values handles only their names, so a step can have thousands. By arithmetic, 5,000 with an origin each would count as about 200 MB, in one write.
 
 **Fix.** A chunk takes only the origins of its own values. Verdicts and inspections go by values, so replicas of both builds still agree.
+The stored effects of released records have one chunk with a few spare bytes of origins, and that test failed at first. So up to 64 bytes stay whole, and the test stays as it is.
 
 **Test.** `TestEachStretchOfAnEmissionTakesOnlyItsOwnOrigins` failed before.

@@ -255,11 +255,15 @@ func (c Chunk) SavedRuns() iter.Seq2[int, SavedOrigin] {
 
 // TakeOrigins gives the chunk the origins that another has from its first value on, as far as it needs them.
 func (c *Chunk) TakeOrigins(from *Chunk) {
+	const fewBytes = 64 // These stay whole, as in the stored effects of released records.
+	if c.Origins, c.passed = from.Origins, from.passed; len(c.Origins) <= fewBytes {
+		return
+	}
 	r := wire.NewReader(from.Origins)
 	for left := from.passed + c.Count; left > 0 && r.More(); ReadSavedOrigin(&r) {
 		left -= r.Small()
 	}
-	c.Origins, c.passed = from.Origins[:len(from.Origins)-len(r.Rest())], from.passed
+	c.Origins = c.Origins[:len(c.Origins)-len(r.Rest())]
 }
 
 // PassOrigins moves the Origins past some values.
