@@ -1,6 +1,8 @@
 package scale
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +26,7 @@ var scenarios = map[string]struct {
 	"bulk-losses":    {bulkProgram(), bulkLosses},
 	"medium-losses":  {bulkProgram(), mediumLosses},
 	"backlog":        {pipe("absent"), backlog},
+	"backlog-edits":  {expiringProgram(""), editedBacklog},
 	"limit":          {pipe("absent"), limit},
 	"state":          {table("storage"), state},
 	"far-state":      {table(far), farState},
@@ -76,6 +79,80 @@ func backlog(r *run) {
 		return errors.Join(r.client.Offer(r.ctx, "host4", []string{"absent"}), r.expect("out", count, texts(kiB)))
 	})
 	r.rest("afterwards", 2*time.Second)
+}
+
+// displays wait beside the output of expiringProgram, and keep their values for displayKeep.
+const displays, displayKeep = 25, 5 * time.Second
+
+// expiringProgram numbers texts on a holder, for an output and displays that have no host.
+func expiringProgram(moreFields string) string {
+	program := fmt.Sprintf(`
+input "in" {
+  type  = string
+  needs = ["sensor"]
+}
+fold "counted" {
+  from  = in
+  needs = ["storage"]
+  start = 0
+  next  = state + 1
+  emit  = { n = state, text = value }
+}
+map "typed" {
+  from = counted
+  type = { n = int, text = string%s }
+  to   = { n = value.n, text = value.text }
+}
+output "out" {
+  from  = typed
+  needs = ["absent"]
+}`, moreFields)
+	for n := range displays {
+		program += fmt.Sprintf("\noutput \"wall%d\" {\n from = typed\n needs = [\"absent\"]\n keep = %q\n}", n, displayKeep)
+	}
+	return program
+}
+
+// editedBacklog takes a backlog through a deploy that widens it, an expiry and a lost leader.
+func editedBacklog(r *run) {
+	const size = 8 * kiB // They are random, so that the disks hold all of that.
+	count := r.scaled(miB * kiB / size)
+	r.phase(fmt.Sprintf("%d values of 8 KiB wait", count), count*size/miB, "MiB", func() error { return r.send("in", count, texts(size)) })
+	r.phase("a deploy widens them", 0, "", func() error {
+		return errors.Join(r.body.Deploy(r.ctx, pulseProgram+expiringProgram(", note = optional(string)")), r.settle())
+	})
+	r.rest("they pass the displays' keep", displayKeep+time.Second)
+	r.lose("the leader is killed", func() error { return r.send("in", 1, func(int) []byte { return text(count, size) }) })
+	drained := make(chan error, 1)
+	r.phase("the output is placed", 0, "", func() error {
+		go func() {
+			drained <- r.expect("out", count+1, func(i int) []byte { return fmt.Appendf(nil, `{"n":%d,"note":null,"text":%s}`, i+1, text(i, size)) })
+		}()
+		return r.client.Offer(r.ctx, "host4", []string{"display", "absent"})
+	})
+	r.lose("the leader is killed in the drain", func() error { return <-drained })
+	r.phase("the displays have missed them", 0, "", func() error {
+		err := r.send("in", 1, texts(1))
+		for n := 0; n < displays && err == nil; n++ {
+			err = r.expectMissed(fmt.Sprint("wall", n), count)
+		}
+		return err
+	})
+}
+
+// expectMissed requires that an output's first value comes after so many, and is told to.
+func (r *run) expectMissed(output string, least int) error {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	receiver, err := r.client.Receiver(ctx, output, bodyline.ReceiverOptions{})
+	if err != nil {
+		return err
+	}
+	d, err := receiver.Next(ctx)
+	if err == nil && (d.Seq <= uint64(least) || d.Missed != d.Seq-1 || !bytes.HasPrefix(d.Value, fmt.Appendf(nil, `{"n":%d,`, d.Seq))) {
+		err = fmt.Errorf("%s begins with number %d, after %d missed, which is %.40s", output, d.Seq, d.Missed, d.Value)
+	}
+	return errors.Join(err, receiver.Close(r.ctx))
 }
 
 func limit(r *run) {

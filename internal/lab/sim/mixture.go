@@ -76,9 +76,11 @@ func (x *mixture) round() {
 			x.linger()
 		}
 	}
-	x.wait(x.between(0, 2*time.Second))
-	if all(x.chokes...)(); len(x.chokes) > 0 && x.oneIn(2) {
-		x.wait(chokeTime)
+	if x.wait(x.between(0, 2*time.Second)); x.oneIn(3) {
+		heals = append(heals, x.kill(x.leader()))
+	}
+	if all(x.chokes...)(); len(x.chokes) > 0 && !x.oneIn(3) {
+		x.wait(chokeTime + ms)
 	}
 	x.chokes = nil
 	x.requireSave()
@@ -147,7 +149,7 @@ func (x *mixture) needBack() heal {
 	on, epoch := x.goAway(pick(&x.timeline, others...)), x.newest.Plan.Epoch
 	x.wait(x.between(0, 500*ms))
 	x.bringBack()
-	if x.oneIn(4) {
+	if x.oneIn(2) {
 		x.watchFor(5*time.Second, func() bool { return back.running() && back.process.member.Status().Copied > 0 })
 	} else {
 		x.watchFor(5*time.Second, func() bool {
@@ -158,7 +160,14 @@ func (x *mixture) needBack() heal {
 	rely := back.unreliable(x.review)
 	x.review()
 	x.chokes = append(x.chokes, x.impair(x.machines, []*machine{back}, choking), func() { x.after(chokeTime, rely) })
-	return on
+	if x.oneIn(2) {
+		return on
+	}
+	if on(); x.remote { // The copy is still on its way.
+		x.seatRemote()
+		x.wait(x.between(0, 2*time.Second))
+	}
+	return func() {}
 }
 
 // cramp leaves little room on one disk, or under the owner's limit.
@@ -189,6 +198,9 @@ func (x *mixture) setLimit(bytes int64) {
 
 // seatRemote adds a remote holder to a home of three. It takes the seat of a laptop, or of a holder that retires.
 func (x *mixture) seatRemote() {
+	if !x.remote {
+		return
+	}
 	x.remote = false
 	old := pick(&x.timeline, without(x.members(), x.away, x.leader())...)
 	remote := x.joinRemote()
@@ -223,7 +235,7 @@ func (w *world) requireSave() {
 	w.command(record.Command{Barrier: &struct{}{}}, func(record.Result) { saved = true })
 	for !saved && len(w.reliable()) > 0 {
 		if w.wait(100 * ms); w.now > since+savePatience {
-			w.fail("stuck: %v are a majority, and have saved nothing for %v", w.reliable(), savePatience)
+			w.fail("leaderless: %v are a majority, and have saved nothing for %v", w.reliable(), savePatience)
 		}
 	}
 }

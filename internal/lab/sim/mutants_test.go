@@ -170,7 +170,7 @@ func writeFile(t *testing.T, path, text string) {
 // A mutant counts as caught only for breaking a promise of safety, not for crashing or stalling.
 var safetyRules = []history.Rule{
 	history.Missing, history.Repeated, history.Phantom, history.WrongResult, history.Inconsistent, history.Sequence,
-	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory, "unbounded",
+	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory, "unbounded", "leaderless",
 }
 
 var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)
