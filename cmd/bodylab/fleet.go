@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hearthnet/bodyline/internal/host/node"
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/fleet"
 	"github.com/hearthnet/bodyline/internal/lab/stalls"
 )
@@ -126,37 +127,12 @@ func (f *fleetRun) checkMachines() error {
 	return within("position", f.Position, 0, max(len(f.machines)-1, 0))
 }
 
-// freePorts finds a run of loopback ports below those that the system and the other commands use.
-func freePorts(count int) (first netip.AddrPort, err error) {
-	for range 20 {
-		first = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(2000+rand.IntN(8000-count)))
-		for i := range uint16(count) {
-			var listener net.Listener
-			if listener, err = net.Listen("tcp", netip.AddrPortFrom(first.Addr(), first.Port()+i).String()); err != nil {
-				break
-			}
-			listener.Close()
-		}
-		if err == nil {
-			break
-		}
-	}
-	return first, err
-}
-
 func (f *fleetRun) prepare(cmd *cobra.Command) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	f.Command, f.Log = []string{self, "fleet", "host"}, progress(cmd)
-	if len(f.Addrs) == 0 {
-		first, err := freePorts(f.Processes)
-		if err != nil {
-			return err
-		}
-		f.Addrs = []netip.AddrPort{first}
-	}
 	if f.Profiles != "" {
 		if err := os.MkdirAll(f.Profiles, 0o755); err != nil {
 			return err
@@ -175,6 +151,14 @@ func (f *fleetRun) run(cmd *cobra.Command) error {
 	node.PaceCollector()
 	if err := f.prepare(cmd); err != nil {
 		return err
+	}
+	if len(f.Addrs) == 0 {
+		first, reservation, err := lab.ReserveAddrs(f.Processes)
+		if err != nil {
+			return err
+		}
+		defer reservation.Close()
+		f.Addrs = []netip.AddrPort{netip.MustParseAddrPort(first)}
 	}
 	digest, err := fleet.Run(cmd.Context(), f.Config, f.Machine)
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -33,10 +34,7 @@ func TestFleetOnTwoMachines(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	self := buildSelf(t)
-	first, err := freePorts(12)
-	if err != nil {
-		t.Fatal(err)
-	}
+	first := reservePorts(t, 12)
 	line := fmt.Sprintf("fleet --seed 1 --bodies 4 --hit 4 --processes 10 --calm 2s --duration 4s --closing 8s --dir %s --start %d --machines %v,%v",
 		dir, time.Now().Unix()+12, first, netip.AddrPortFrom(first.Addr(), first.Port()+6))
 	digests := []string{filepath.Join(dir, "0.json"), filepath.Join(dir, "1.json")}
@@ -78,4 +76,13 @@ func TestFleetUsage(t *testing.T) {
 			t.Errorf("%s: exit status %d, and %q", line, status, &stderr)
 		}
 	}
+}
+
+func reservePorts(t *testing.T, count int) (first netip.AddrPort) {
+	addr, reservation, err := lab.ReserveAddrs(count)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { reservation.Close() })
+	return netip.MustParseAddrPort(addr)
 }

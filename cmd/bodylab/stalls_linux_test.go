@@ -66,10 +66,7 @@ func TestAFleetKeepsAStalledBodysStatusesAndStacksBesideItsDigests(t *testing.T)
 	}
 	t.Parallel()
 	dir, self := t.TempDir(), buildSelf(t)
-	first, err := freePorts(8)
-	if err != nil {
-		t.Fatal(err)
-	}
+	first := reservePorts(t, 8)
 	line := fmt.Sprintf("fleet --seed 1 --bodies 1 --least 20 --processes 6 --scenario calm --warm-up 1s --calm 10s --closing 2s --dir %s --start %d --machines %v,%v",
 		dir, time.Now().Unix()+12, first, netip.AddrPortFrom(first.Addr(), first.Port()+4))
 	var machines sync.WaitGroup

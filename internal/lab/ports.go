@@ -14,15 +14,33 @@ const firstPort, portCount = 10_000, 11_000
 
 // ReserveAddr returns a loopback address that stays free for one host, also while that is down,
 // until the reservation is closed. The port is below those that the system hands out.
-func ReserveAddr() (addr string, reservation io.Closer, err error) {
+func ReserveAddr() (addr string, reservation io.Closer, err error) { return ReserveAddrs(1) }
+
+// ReserveAddrs is ReserveAddr for so many ports in a row. It returns the first.
+func ReserveAddrs(count int) (first string, reservation io.Closer, err error) {
 	for range 100 {
-		port := firstPort + rand.IntN(portCount)
-		if reservation, err = reserve(port); err == nil {
-			addr = loopback(port)
-			break
+		var held reservations
+		port := firstPort + rand.IntN(portCount-count+1)
+		for err = nil; err == nil && len(held) < count; {
+			if reservation, err = reserve(port + len(held)); err == nil {
+				held = append(held, reservation)
+			}
 		}
+		if err == nil {
+			return loopback(port), held, nil
+		}
+		_ = held.Close()
 	}
-	return addr, reservation, err
+	return "", nil, err
+}
+
+type reservations []io.Closer
+
+func (all reservations) Close() (err error) {
+	for _, one := range all {
+		err = errors.Join(err, one.Close())
+	}
+	return err
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }

@@ -26,3 +26,21 @@ func TestAReservedAddressIsFreeOnlyForItsHost(t *testing.T) {
 	}
 	datagrams.Close()
 }
+
+func TestRangesThatAreReservedTogetherDoNotOverlap(t *testing.T) {
+	const count = 10
+	taken := map[uint16]bool{}
+	for range 80 {
+		first, reservation, err := ReserveAddrs(count)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reservation.Close()
+		for port := range uint16(count) {
+			if port += netip.MustParseAddrPort(first).Port(); taken[port] {
+				t.Fatalf("port %d is given twice", port)
+			}
+			taken[port] = true
+		}
+	}
+}
