@@ -110,3 +110,15 @@ func TestAChartBehindAHiddenTileExplainsNothing(t *testing.T) {
 history "trend" { from = rounded }; tile "trend" { why = true }`))
 	SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "kid")).Expect("GET /v1/page/tiles/trend/why", "", 403, "hidden from them")
 }
+
+func TestATabForgetsItsTilesWhenSomebodyElseSignsIn(t *testing.T) {
+	onEachDevice(t, lines(`variable "weight" { start = 71 }; tile "weight" { seen_by = ["mum"] }; variable "lamp" { start = false }; tile "lamp" {}`), func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "mum"))
+		b.Await("document.querySelector('[data-tile=weight]')")
+		other := NewTab(t, b.Ctx)
+		other.Open(HomeLink(t, dir, "--for", "kid"))
+		other.Sees(InTile("lamp", ".big"), "Off")
+		b.Front()
+		b.Await("document.querySelector('[data-tile=lamp]') && !document.querySelector('[data-tile=weight]')")
+	})
+}

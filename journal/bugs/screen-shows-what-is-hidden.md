@@ -16,7 +16,7 @@
 
 **Test.** `TestAScreenGetsNoDisplayOfWhatIsHiddenFromIt`.
 
-## Three more ways
+## More ways
 
 A second independent tester (a model) found these.
 
@@ -26,5 +26,6 @@ A second independent tester (a model) found these.
 | A display of `errors` showed a hidden value that had failed. | No connection leads to `errors` or `troubles`. | Whatever reads either counts as reached by all that is hidden. |
 | The route behind "Why?" gave the whole program's values for a tile that only sends. | A question without a component is about all. | It is refused. |
 | That route told what waited in front of a chart, hidden or not. | A tile without traces had no causes to compare. | It goes by what the tile shows (`TestAChartBehindAHiddenTileExplainsNothing`). |
+| A tab that mum had left open kept her hidden tiles after a child signed in from another. | The page fetches its tiles again only after a deploy. | A new sign-in reloads the other tabs (`TestATabForgetsItsTilesWhenSomebodyElseSignsIn`). |
 
 **Tests.** `TestWhyShowsNoHiddenValueThroughATwin`, `TestAScreenGetsNoFailureThatCouldQuoteWhatIsHiddenFromIt` and `TestATileThatOnlySendsExplainsNothingElse` failed before.

@@ -86,6 +86,8 @@ export async function signIn() {
   if (failure) localStorage.setItem(failureSlot, failure);
   await askAboutFailedLink();
   signedInAs = localStorage.getItem(slot);
+  // Somebody else may sign in from another tab, and must not find this one's tiles.
+  addEventListener("storage", ({ key, newValue }) => key === slot && newValue && location.reload());
 }
 
 // trade returns why it has not signed the browser in, or nothing.
