@@ -162,3 +162,33 @@ The fifth fleet played [a sleep](return-order.md#a-sleep) of 40 s. **Healthy Bod
 
 On that other VM, three fleets of 185 Bodies ran beside starved machines, as in `scripts/starved-machine`, while the two sleeps ran too. The seeds 8511 to 8513 had **42, 1 and 8** violations, and 26, 5.5 and 14% not served.
 `4e02b0f3` had 20 and 10 violations there with two other seeds, so **no gain is shown on that reproducer.**
+
+## Two holds and a longer credit, tried in pairs
+
+Two changes had been kept without a gain of their own: sends wait while crowded hosts change their holders (`f13569d7`), and a new leader waits 4 s before it hands on (`4b360408`). We also guessed that healthy Bodies are refused after a sleep because only 200 ms of an earlier pause count toward a rest.
+"Try banking a longer pause, and doing without two holds" ran all five designs at once on a quiet VM, eight fleets on 32 threads, with the seeds 9301 to 9306. The command is [as before](cadence.md#runs). So many fleets share cores, so the loads are heavier than the same numbers above.
+Four fleets, two at a time, gave no report because a host ended as it started. Fleets did not reserve their ports, and two of twelve turns is what chance gives for that. They now do; the hosts' logs were not kept to confirm it.
+
+| Design | Violations, 130 Bodies | 165 Bodies | Worst recovery against today's, in 12 pairs | Healthy inputs not served after a sleep of 40 s, % |
+|---|---|---|---|---|
+| Today's | 15, 3, 2, 1, 0, 5 | 22, 5, 0, 1, 41, 8 | | 33, 7.8, 33, 19, 8.0, 9.3 |
+| Sends do not wait | 15, 1, 5, 0, 0, 4 | 24, 8, 3, 0, 38, 8 | Worse in 9 | |
+| A new leader does not wait | 7, 1, 3, 0, 0, 6 | 24, 5, 1, 1, 30, 10 | Worse in 4 | |
+| 1 s of a pause counts | 23, 1, 4, 0, 0, 7 | 76, 11, 2, 1, 53, 13 | Worse in 8 | 43, 6.6, 29, 23, 7.7, 11 |
+| 3 s count | 19, 3, 15, 0, 1, 8 | 69, 4, –, –, 80, 14 | Worse in 6 of 10 | 25, 8.9, 37, 19, 6.4, 11 |
+
+**The new leader's wait is removed,** since it showed no gain. The sends' wait stays on weak evidence: without it one replacement took 46 s against 4.2, and a slow one can cost a second disk. The guess was wrong: a longer credit serves no more, and recovers later.
+
+## Which recoveries were late
+
+We sorted the 811 late recoveries of the run on 800 cores by their hosts' logs.
+
+| What the logs show | Count |
+|---|---|
+| No election: a return or a loss cost only a plan | 326 |
+| One election, and nobody resigned | 290 |
+| The leader from before the change resigned, which one that is cut off must | about 150 |
+| A leader that was elected after the change resigned | about 20 |
+
+Where a loss took one election, the medians were 1.5 s until a holder stood, 0.7 s for the vote, 2.1 s until the plan was saved, and 1.9 s until values flowed. So no one step is at fault, and a second election is rare.
+The new leaders that resigned had doubted their own links. In the timelines that we read, their only follower was on a starved machine, and then won. The log did not say which rule had fired, and now does.

@@ -33,8 +33,8 @@ func (m *Member) pollElection() {
 	if m.local.Stalled() {
 		m.local.Lag.Stalled(m.local.Now)
 	}
-	if m.leader != nil && (!m.local.MayLead() && !m.leader.PassesOn() || m.leader.ShouldResign()) {
-		m.local.Env.Log("giving up the lead", "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "stalled", m.local.Stalled(), "shaky", m.election.Shaky(), "lag", m.local.Lag.Mean().Round(time.Millisecond))
+	if reason := m.reasonToResign(); reason != "" {
+		m.local.Env.Log("giving up the lead", "reason", reason, "slow_disk", r.Slow(), "clogged", m.local.Clogged(), "shaky", m.election.Shaky(), "lag", m.local.Lag.Mean().Round(time.Millisecond))
 		m.leader.Resign()
 		m.advance()
 		m.local.WakeAt(m.local.Now)
@@ -48,6 +48,16 @@ func (m *Member) pollElection() {
 		m.announce() // ahead of the request for votes, or a voter would take itself for free in the new term
 	}
 	m.advance()
+}
+
+func (m *Member) reasonToResign() string {
+	switch {
+	case m.leader == nil:
+		return ""
+	case !m.local.MayLead() && !m.leader.PassesOn():
+		return "it may not lead"
+	}
+	return m.leader.ReasonToResign()
 }
 
 // prepareReads indexes state for the runner that would read it at once after a loss. A host with few Bodies does

@@ -12,24 +12,27 @@ import (
 // successorLag is how many entries behind a holder may be and still be handed the lead.
 const successorLag = 64
 
-// ShouldResign reports whether the Body is better off with another leader, or with none.
-func (l *Leader) ShouldResign() bool {
+// ReasonToResign says why the Body is better off with another leader, or with none. Otherwise it is empty.
+func (l *Leader) ReasonToResign() string {
 	m := l.member
-	anybody := func(*peers.Peer) bool { return true }
-	if l.deaf() || l.wedged() || l.withholdsBlobs() || l.limping() && l.hasSuccessor(anybody) ||
-		l.brokerReported && l.hasSuccessor(anybody) && l.election.YieldsForBroker() {
+	if doubt := l.doubt(); doubt != "" {
 		l.election.Wedged()
-		return true
+		return doubt
 	}
-	if l.broken || l.savedDispute || m.Stalled() || !l.saved.View.Holders.Majority(l.peers.Ready) && l.awaitedDisks() == nil {
-		return true
-	}
-	if l.speculative == nil && !m.Clogged() {
-		return false
-	}
-	if l.rested() && l.outpaced() {
+	switch {
+	case l.broken:
+		return "its log is not as it expected"
+	case l.savedDispute:
+		return "the holders' states differ"
+	case m.Stalled():
+		return "its disk has stalled"
+	case !l.saved.View.Holders.Majority(l.peers.Ready) && l.awaitedDisks() == nil:
+		return "no majority is in touch"
+	case l.speculative == nil && !m.Clogged():
+		return ""
+	case l.rested() && l.outpaced():
 		m.Lag.Yield(m.Now)
-		return true
+		return "another holder has more time"
 	}
 	priority := l.election.Priority()
 	// A leader that only stands in is doing no harm, so it waits until the better holder has settled.
@@ -37,11 +40,32 @@ func (l *Leader) ShouldResign() bool {
 		return p.Greeting.Priority > priority && (priority < msg.Modest || p.Greeting.Lag < lag.Slow && m.Due(p.SettledAt()))
 	}
 	// A hand-over can fail, as when the last entries are still on their way. The Body is served before the next.
-	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt) && (m.Condition.Leaving || l.rested() && !l.justElected())) {
+	if priority < msg.Willing && l.hasSuccessor(better) && (priority == msg.Unable || m.Due(l.peers.YieldsAt) && (m.Condition.Leaving || l.rested())) {
 		l.peers.YieldsAt = m.Now + timing.SteadyTime
-		return true
+		return "another holder is fitter"
 	}
-	return l.deployed && l.running != 0 && l.rested() && l.yieldsToWork(priority)
+	if l.deployed && l.running != 0 && l.rested() && l.yieldsToWork(priority) {
+		return "a deploy has put the work elsewhere"
+	}
+	return ""
+}
+
+// doubt says why this member may itself be what holds the Body up, or is empty.
+func (l *Leader) doubt() string {
+	anybody := func(*peers.Peer) bool { return true }
+	switch {
+	case l.deaf():
+		return "it hears no holder"
+	case l.wedged():
+		return "its links keep breaking"
+	case l.withholdsBlobs():
+		return "its disk holds up large values"
+	case l.limping() && l.hasSuccessor(anybody):
+		return "its commits keep stalling"
+	case l.brokerReported && l.hasSuccessor(anybody) && l.election.YieldsForBroker():
+		return "its MQTT broker has failed"
+	}
+	return ""
 }
 
 // yieldsToWork reports whether the lead should move to where a deploy has put the work, since that pauses the Body anyway.

@@ -21,11 +21,6 @@ func (l *Leader) rested() bool {
 	return rest == 0 || l.running != 0 && l.planDue == timing.Never && l.member.Due(max(l.plannedAt, l.peers.LastGreeted())+rest)
 }
 
-// justElected reports whether a crowded leader may still owe its Body a recovery. Another election would cost seconds there too.
-func (l *Leader) justElected() bool {
-	return l.member.Condition.Crowded && !l.member.Due(l.openedAt+2*timing.SteadyTime)
-}
-
 // A host with many Bodies takes about sharedRest from a member's hello until its replica is ready, and one plan can serve for both.
 const sharedRest = time.Second
 

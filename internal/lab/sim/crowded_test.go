@@ -181,27 +181,3 @@ func (w *world) replaceUnderOverload() {
 		w.fail("%s %v", slowlyReplaced, took)
 	}
 }
-
-// The new leader here would rather not lead, as one that doubts its links after a split.
-func TestANewLeaderOnCrowdedHostsServesBeforeItHandsOn(t *testing.T) {
-	result := scripted(3, (*world).slowDown, func(w *world) {
-		w.wait(5 * time.Second)
-		w.noticeTheCrowd()
-		old := w.leader()
-		on := w.kill(old)
-		w.await("an election", settleLimit, func() bool { return w.leader() != old })
-		wary := w.leader()
-		wary.amend(func(c *msg.Condition) { c.Outside = true })
-		if w.wait(2 * time.Second); w.leader() != wary {
-			w.fail("%s handed the lead on at once", wary.name)
-		}
-		w.await("a hand-over", settleLimit, func() bool { return w.leader() != wary })
-		wary.amend(func(c *msg.Condition) { c.Outside = false })
-		on()
-	})
-	for seed := range uint64(3) {
-		if failure := result(seed).Failure; failure != "" {
-			t.Fatalf("seed %d: %s", seed, failure)
-		}
-	}
-}
