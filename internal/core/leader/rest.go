@@ -23,7 +23,7 @@ func (l *Leader) rested() bool {
 
 // justElected reports whether a crowded leader may still owe its Body a recovery. Another election would cost seconds there too.
 func (l *Leader) justElected() bool {
-	return l.member.Condition.Crowded && !l.member.Due(l.openedAt+2*timing.SteadyTime)
+	return timing.Trial != "new" && l.member.Condition.Crowded && !l.member.Due(l.openedAt+2*timing.SteadyTime)
 }
 
 // A host with many Bodies takes about sharedRest from a member's hello until its replica is ready, and one plan can serve for both.

@@ -132,7 +132,7 @@ func (l *Leader) shortage(send record.Send, input int) string {
 		return slow
 	case l.unsavedBytes >= room || l.member.Replica.Congested():
 		return "the holders' disks are not keeping up"
-	case l.reconfiguring && l.member.Condition.Crowded: // It takes several commits in a row, and each would queue with a wave.
+	case timing.Trial != "hold" && l.reconfiguring && l.member.Condition.Crowded: // It takes several commits in a row, and each would queue with a wave.
 		return "the holders are changing"
 	case lagging != "":
 		return lagging

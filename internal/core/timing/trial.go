@@ -1,0 +1,6 @@
+package timing
+
+import "os"
+
+// Trial names the design to try.
+var Trial = os.Getenv("TRIAL")
