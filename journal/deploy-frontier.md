@@ -31,5 +31,14 @@ It travels with the caller and in the reply, where a host of the release ignores
 
 **Cost.** A busy path takes one try for each change of host on it, where it took two in all. A stuck deploy makes at least two tries.
 
+These are the seconds that `bodyline deploy` took, dry run included, three times each. Three real hosts on one busy machine, with links of 20 ms, ran a `map`, a `delay` and a `map`, one on each.
+
+| Edit | `78350ae1`, 100 values a second | Now, 100 | Now, 5 |
+|---|---|---|---|
+| The first `map` | 0.3 | 0.3 | 0.3 |
+| The last `map` | 0.3 | 2.0 to 2.4 | 0.3 to 2.0 |
+| A new output behind it | 0.3 | 2.0 to 2.4 | 0.3 |
+| Both maps | 0.3 to 0.5 | Asks after 3, since a value is always [between them](bugs/edit-overtakes-waiting-values.md) | 0.3 to 2.1 |
+
 **Tests.** `TestADeployWaitsOnlyForTheValuesFromBeforeItsFirstTry`, `TestADeployWaitsForTheTimersThatWereDueAtItsFirstTry` and `TestADeployPassesBehindARequestThatIsNeverIdle` failed on the old code, given its arguments.
 The second replaces a test that required no question about the overdue timer of a block with a host. `TestADeployIsTriedAgainHoweverLongItsFirstTryTook` covers the fourth fault.

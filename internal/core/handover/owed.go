@@ -228,7 +228,6 @@ func (p *Primer) asPictured(picture int) *Primer {
 		then := p.Earlier[picture]
 		p.pictured = &Primer{Plan: p.Plan, Components: then.Components, Instances: then.Instances, picture: picture}
 	}
-	p.pictured.Deployed = p.Deployed
 	return p.pictured
 }
 
@@ -268,6 +267,9 @@ func (p *Primer) variables(c int) []string {
 // pay gives component c some present values of one picture.
 func (p *Primer) pay(ctx component.Context, c int, debt Debt, primes []Prime, act bool) error {
 	earlier, was := p.asPictured(debt.Picture), debt.Component
+	if then := earlier.part(was); p.TimeOf != nil && then.At != 0 {
+		earlier.deployed = p.TimeOf(then.At, then.Epoch)
+	}
 	remembered, acts := earlier.sort(ctx, was, primes)
 	// A value that lacks the block's variables can be taken only by the block as it was.
 	if earlier == p || !slices.Equal(earlier.variables(was), p.variables(c)) && standsIn(&earlier.Components[was], &p.Components[c]) && earlier.Instances[was].Built() {

@@ -21,9 +21,10 @@ type Primer struct {
 	Instances  []component.Instance
 	// Earlier has the Plan's Programs.
 	Earlier map[int]Built
-	// Deployed is set for a component that sees the present. Those before it see this time, as they would for any other.
-	Deployed time.Time
+	// TimeOf, unless nil, corrects the time of a deploy. The components that are run on scratch state then see that of their picture's.
+	TimeOf func(at int64, epoch uint64) time.Time
 
+	deployed time.Time
 	picture  int
 	pictured *Primer
 	known    map[int][]present
@@ -279,7 +280,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 	if part := p.part(c); part != nil && (p.Instances[c].Built() || p.Components[c].Presents && !part.New) {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
 		if !p.Instances[c].Live {
-			s.now = p.Deployed
+			s.now = p.deployed
 		}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
 			p.remember(c, s.presents())

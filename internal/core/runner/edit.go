@@ -19,7 +19,11 @@ type priming struct {
 }
 
 func (r *Runner) newPrimer() *handover.Primer {
-	return &handover.Primer{Plan: r.handover, Components: r.graph.Components, Instances: r.Instances, Earlier: r.Earlier}
+	clock := r.Clock // since a Primer may work apart from the loop
+	return &handover.Primer{
+		Plan: r.handover, Components: r.graph.Components, Instances: r.Instances, Earlier: r.Earlier,
+		TimeOf: func(at int64, epoch uint64) time.Time { return time.Unix(0, clock.Corrected(at, epoch)) },
+	}
 }
 
 // takePrimer reports whether the unit may leave. Otherwise it is woken once it may.
@@ -80,16 +84,11 @@ func (u *unit) firstCall() func(component.Context) error {
 		primer = u.runner.primer
 	}
 	turn, act, settled, signed, spent := u.place, !u.passive, u.settledInputs(), u.signed, u.spent && u.unprimed
-	var deployed time.Time
-	if u.live {
-		deployed = time.Unix(0, u.deployed)
-	}
 	return func(ctx component.Context) error {
 		if signed {
 			handover.UnsignZero(ctx, u.instance)
 		}
 		if primer != nil {
-			primer.Deployed = deployed
 			if err := primer.Take(ctx, u.index, turn, act, settled...); err != nil {
 				return err
 			}

@@ -125,3 +125,18 @@ func TestAPresentValueIsJudgedByItsDeployThoughItsReaderSeesThePresent(t *testin
 	o.letPass(time.Minute)
 	o.shows("siren", "")
 }
+
+func TestASlotIsFilledAsOfItsDeployThoughAnotherComesFirst(t *testing.T) {
+	t.Parallel()
+	const source = `input "in" { type = int }; input "ask" { type = int }; map "when" {; from = in; to = unix(now);};
+		variable "it" {; start = 0; from = %s; get = ask;}; output "out" { from = it };`
+	o := newOwner(t, fmt.Sprintf(source, "in"))
+	o.tellLater("in", "1")
+	deployed := o.now / 1e9
+	o.putWithout(fmt.Sprintf(source, "when"), "it")
+	o.planAfter(time.Hour, "it")
+	o.putWithout(fmt.Sprintf(source, "when")+`input "other" { type = int }`, "it")
+	o.without()
+	o.tellLater("ask", "1")
+	o.shows("out", fmt.Sprint("0 1 ", deployed))
+}

@@ -137,7 +137,7 @@ var mutants = []struct {
 	{"a dry run ignores the broker", EditStory, []edit{{"preview/preview.go", "names = append(names, emits[from]...)", "_ = from"}}},
 	{"a new reader takes earlier values", EditStory, []edit{{"preview/unfinished.go", "note(inheriting(e, k),", "note(nil,"}}},
 	{"an edit overtakes waiting values", EditStory, []edit{{"preview/check.go", "changed := overtaken(e, k)", "changed := map[int]string{}"}}},
-	{"a present value sees its effect's time", EditStory, []edit{{"runner/edit.go", "primer.Deployed = deployed", "_ = deployed"}}},
+	{"a present value sees its reader's time", EditStory, []edit{{"handover/owed.go", "p.TimeOf != nil && ", "false && "}}},
 }
 
 // mutate returns the file that has the go command build the core with these edits.
