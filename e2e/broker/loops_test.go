@@ -267,3 +267,25 @@ func TestAnswersThatComeBackDoNotPileUpBehindTheirReadings(t *testing.T) {
 		lamp.Expect("home/lamp", strings.Repeat(strings.ToUpper(reading(n)), 6))
 	}
 }
+
+// journal/bugs/reader-overflows-behind-a-hop.md.
+func TestAnOutputWaitsForAReaderThoughItsBacklogComesThroughTheBroker(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	program := answering("home", "mid", 1) + `mqtt_in "mid" {
+		  topic   = "mid"
+		  payload = string
+		}
+		mqtt_out "lamp" {
+		  from    = mid
+		  topic   = "lamp"
+		  payload = "${value}${value}${value}"
+		}`
+	const count = 4300
+	reading := func(n int) string { return fmt.Sprintf("reading %8000d", n) }
+	h, lamp := fillWithReadings(t, program, "lamp", "32MiB", count, func(n int) (string, string) { return "home/hall", reading(n) })
+	Expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	for n := range count {
+		lamp.Expect("lamp", strings.Repeat(strings.ToUpper(reading(n)), 3))
+	}
+}

@@ -65,20 +65,41 @@ func (b *Broker) waitsForInput(output, input *port) bool {
 // waitsForReader reports whether an output waits for a client that is past its part. It does while the client reads, and the output
 // is working off what fills the Body. The inputs of that are refused, so the wait has an end.
 func (b *Broker) waitsForReader(output *port, s *session) bool {
-	if s.Overflowed || !b.isReading(s) {
-		return false
-	}
-	for c := range b.feedersOf(output) {
+	return !s.Overflowed && b.isReading(s) && b.isFedByABacklog(output)
+}
+
+// isFedByABacklog reports whether an output's values come from what fills the Body, in the program or through the broker.
+func (b *Broker) isFedByABacklog(output *port) bool {
+	feeders := b.feedersOf(output)
+	for c := range feeders {
 		if b.program.Fills(c) {
-			output.draining = true
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(b.ports, func(s *session) bool { return s.Port.relays && feeders[s.Port.component] })
 }
 
-// isDraining reports whether an output has waited for a reader, and the Body has had no room to lend since.
+// isDraining reports whether an output has worked off what fills the Body, and that has had no room to lend since.
 func (b *Broker) isDraining(output *port) bool {
-	output.draining = output.draining && !b.hasRoomToLend()
+	if output.draining && b.hasRoomToLend() {
+		for _, s := range b.ports {
+			s.Port.draining, s.Port.relays = false, false
+		}
+	}
+	output.draining = output.draining || b.facts.Full && b.isFedByABacklog(output)
 	return output.draining
+}
+
+// relayBacklog follows a backlog into an input, where its values look new. The outputs behind that work it off too.
+// See journal/bugs/reader-overflows-behind-a-hop.md.
+func (b *Broker) relayBacklog(input *port) {
+	relayed := input.relays
+	if input.relays = !b.hasRoomToLend(); relayed || !input.relays {
+		return
+	}
+	for _, s := range b.ports {
+		if p := s.Port; p != input && b.program.Metadata().Graph.IsOutbox(p.stream) && b.feedersOf(p)[input.component] {
+			p.draining = true
+		}
+	}
 }

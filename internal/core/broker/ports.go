@@ -70,8 +70,8 @@ type port struct {
 	// waits is set if its next value waits for an older one at the component awaits. With follows, that is ready, but waits itself.
 	waits, follows bool
 	awaits         int
-	// atCeiling is set if it waits only because the Body has grown too far. draining is for isDraining.
-	atCeiling, draining bool
+	// atCeiling is set if it waits only because the Body has grown too far. draining is for isDraining, and an input's relays for relayBacklog.
+	atCeiling, draining, relays bool
 	// reported is set once the wait of the value in hand has been, and reportedCeiling once the ceiling was named as its cause.
 	reported, reportedCeiling bool
 	// forks is set for an input whose messages each need a time of their own, since outputs are ordered by that.

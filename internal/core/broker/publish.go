@@ -246,6 +246,9 @@ func (b *Broker) wants(s *session, qos byte) bool { return qos > 0 || s.connecte
 
 // offer sends a message to a session at once if nothing is ahead of it, and otherwise has it wait.
 func (b *Broker) offer(s *session, it *item) {
+	if b.movingBacklog && s.Port != nil {
+		b.relayBacklog(s.Port)
+	}
 	switch {
 	case !b.wants(s, it.qos):
 		if b.noteUnkept(s, it); it.group != "" && b.messageIn(it).QoS > 0 {
