@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -20,10 +19,12 @@ func TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders(t *testing.T) {
 
 // journal/bugs/confined-rename-fails.md
 func TestAGuestsCommandLinksAFileThatItNamesByADescriptor(t *testing.T) {
-	if ranElsewhere(t) || known.Bug(t, "cross-device link") {
+	testkit.Long(t)
+	if ranElsewhere(t) {
 		return
 	}
 	linkBetweenFolders(t, "exec 7<. && ln /dev/fd/7/a")
+	linkBetweenFolders(t, "exec 7<a && ln -L /proc/self/fd/7")
 }
 
 func linkBetweenFolders(t *testing.T, link string) {

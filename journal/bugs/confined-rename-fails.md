@@ -19,10 +19,12 @@ It trusts nothing that it reads from the command. It opens both parents from the
 **What failed at first.** In `f57138f8` the warden read `/dev/fd/N` as its own descriptor, so `mv` moved a file of the other folder and exited 0. An independent tester (a model) found that. The warden now follows no such link, and leaves that call to the kernel.
 
 **Cost.** Each rename or link of such a command waits for the warden. A signal that comes before the warden has taken the call interrupts it, as on a network drive. A command with one folder pays nothing.
-Linux allows one listener for a process, so where a container's manager already has one, these calls still fail as between two disks. So do those that name their file only by a descriptor. This was run only on amd64.
+Linux allows one listener for a process, so where a container's manager already has one, these calls still fail as between two disks. So do those on an open file that has no name. This was run only on amd64.
 
 **Tests.** `TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders` failed before. So did `TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders`, which also tries to lead the warden out of the folders.
-`TestAGuestsCommandLinksAFileThatItNamesByADescriptor` is marked to fail.
+
+**Descriptors.** A path such as `/dev/fd/7/a` failed too, since to the warden it means one of its own files. It now puts in what the caller has open there, as it did for the descriptor of a `linkat`. Both ends are still found from the folders downwards, so that gives the command nothing new.
+`TestAGuestsCommandLinksAFileThatItNamesByADescriptor` was marked to fail until then.
 
 ## One failure
 

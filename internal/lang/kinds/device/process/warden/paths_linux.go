@@ -78,6 +78,7 @@ func (c caller) path(base, address uint64, follow bool) string {
 	case path == "":
 		return ""
 	case path[0] == '/':
+		path = c.withoutDescriptor(path, follow)
 	case uintptr(fd) == workingFolder:
 		path = target(string(c)+"/cwd") + "/" + path
 	default:
@@ -88,6 +89,23 @@ func (c caller) path(base, address uint64, follow bool) string {
 	}
 	parent, name := split(path)
 	return truePath(parent) + "/" + name
+}
+
+// withoutDescriptor replaces the start of a path such as /dev/fd/3/a by what the caller has open there.
+func (c caller) withoutDescriptor(path string, follow bool) string {
+	for _, folder := range []string{"/dev/fd/", "/proc/self/fd/"} {
+		if len(path) <= len(folder) || path[:len(folder)] != folder {
+			continue
+		}
+		end := len(folder)
+		for end < len(path) && path[end] != '/' {
+			end++
+		}
+		if open := target(string(c) + "/fd/" + path[len(folder):end]); open != "" && open[0] == '/' && (follow || end < len(path)) {
+			return open + path[end:]
+		}
+	}
+	return path
 }
 
 // text is empty if it cannot be read.
