@@ -216,13 +216,15 @@ export class Body {
       const key = socket.getPeerX509Certificate()?.publicKey.export({ type: "spki", format: "der" });
       if (!key || `sha256//${createHash("sha256").update(key).digest("base64")}` !== pin) return;
       const bytes = Buffer.from(content ?? "");
-      const call = request({ method, path, headers: { Authorization: `Bearer ${this.token}`, "Content-Length": bytes.length }, createConnection: () => socket });
+      // The pulse adds empty lines to an idle watch.
+      const headers = { Authorization: `Bearer ${this.token}`, "Bodyline-Pulse": "true", "Content-Length": bytes.length };
+      const call = request({ method, path, headers, createConnection: () => socket });
       const [response] = await once(Readable.from(pieces(bytes)).pipe(call.on("error", () => {})), "response");
       let rest = "";
       for await (const text of response.setEncoding("utf8")) {
         const lines = (rest + text).split("\n");
         rest = lines.pop() ?? "";
-        for (const line of lines) yield parse(line);
+        for (const line of lines) if (line) yield parse(line);
       }
     } catch {
       // The caller goes on to the next member.

@@ -191,8 +191,8 @@ class Body:
         label, _, addr = addr.rpartition("@")
         host, _, port = addr.rpartition(":")
         server_name = f"{label}.invalid" if label else None
-        # HTTP/1.0 has no chunks, so the answer is plain lines.
-        head = f"{method} {path} HTTP/1.0\r\nHost: {addr}\r\nAuthorization: Bearer {self.token}\r\nContent-Length: {len(content)}\r\n\r\n"
+        # HTTP/1.0 has no chunks, so the answer is plain lines. The pulse adds empty ones to an idle watch.
+        head = f"{method} {path} HTTP/1.0\r\nHost: {addr}\r\nAuthorization: Bearer {self.token}\r\nBodyline-Pulse: true\r\nContent-Length: {len(content)}\r\n\r\n"
         with contextlib.suppress(OSError, ValueError), context.wrap_socket(socket.create_connection((host.strip("[]"), int(port)), 10), server_hostname=server_name) as sock:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Or the request waits for the handshake's acknowledgement.
             certificate = sock.getpeercert(binary_form=True)
@@ -200,7 +200,7 @@ class Body:
                 lines = exchange(sock, head.encode() + content)
                 for line in lines:
                     if line == b"\r":  # The end of the headers.
-                        yield from map(json.loads, lines)
+                        yield from map(json.loads, filter(None, lines))
 
 
 def main(path: str, verb: str, name: str, *rest: str) -> None:

@@ -1,6 +1,6 @@
 # An idle example watcher leaves a sound member
 
-This is open. It costs time, and no value.
+It cost time, and no value.
 
 **Found by** an independent tester (a model), with the example clients in Python and JavaScript on five real hosts.
 
@@ -8,6 +8,12 @@ This is open. It costs time, and no value.
 
 **Cause.** `/v1/watch` sends nothing in JSON lines while an output is idle. Both clients take 10 quiet seconds for a failure, go on to the next member, and wait 10 s at each that sleeps.
 
-**A fix that has not been tried.** The host could send a keep-alive to the clients that ask for one. It cannot send one to all, since present clients take every line for a delivery.
+**Fix.** A client that sends `Bodyline-Pulse: true` gets an empty line every 3 s, and both examples now ask. A member without a majority already ends the stream.
 
-**Test.** `TestAnIdleExampleWatcherStaysWithItsSoundMember` is marked to fail for both clients. It lists a silent socket as a second member, and sees the watcher call it.
+| Option | Why not |
+|---|---|
+| Empty lines for all | Present clients take every line for a delivery. |
+| A parameter | Earlier hosts refuse one that they do not know, so a new client would fail during an upgrade. They ignore a header. |
+| Come back to the same member after a silence | A paused member would then cost 20 s. |
+
+**Test.** `TestAnIdleExampleWatcherStaysWithItsSoundMember` was marked to fail for both clients. It lists a silent socket as a second member, which the watcher must not call.

@@ -22,6 +22,8 @@ const (
 	eventsType = "text/event-stream"
 	// keepAliveEvery is well within the time for which proxies and routers keep a silent connection.
 	keepAliveEvery = 15 * time.Second
+	// pulseHeader asks for an empty line at every pulseEvery, so that an idle output can be told from a silent host. Earlier hosts ignore it.
+	pulseHeader, pulseEvery = "Bodyline-Pulse", 3 * time.Second
 	// retryField has an EventSource come back after a second.
 	retryField = "retry: 1000\n"
 )
@@ -83,37 +85,61 @@ func resume(r *Request, options *client.ReceiverOptions) error {
 	return nil
 }
 
-// eventPrinter writes each delivery as one event.
-type eventPrinter struct {
-	mu  sync.Mutex
-	out *bufio.Writer
+// keptAlive is a client.Printer that can also write between deliveries.
+type keptAlive struct {
+	mu    sync.Mutex
+	out   *bufio.Writer
+	print func(client.Delivery) error
 }
 
 // drainEvents first says where the stream starts, so that a client that loses it before any value misses none.
 func drainEvents(ctx context.Context, s *lineStream, receiver *client.Receiver, count uint64) error {
-	p := &eventPrinter{out: bufio.NewWriterSize(s, 16<<10)}
+	out := bufio.NewWriterSize(s, 16<<10)
+	p := &keptAlive{out: out, print: func(d client.Delivery) error {
+		event := append(append(append(out.AvailableBuffer(), "id: "...), d.Stream...), ':')
+		event = append(strconv.AppendUint(event, d.Seq, 10), "\ndata: "...)
+		_, err := out.Write(append(d.AppendJSON(event), "\n\n"...))
+		return err
+	}}
 	stream, after := receiver.Place()
 	if err := p.say(fmt.Sprintf("%sevent: start\nid: %s:%d\ndata: {}\n\n", retryField, stream, after)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var keeping sync.WaitGroup
-	defer keeping.Wait()
-	defer cancel()
-	keeping.Go(func() {
-		for ticks := time.Tick(keepAliveEvery); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-				_ = p.say(":\n\n") // The request ends with its connection.
-			}
-		}
-	})
+	defer p.repeat(":\n\n", keepAliveEvery)()
 	return receiver.Drain(ctx, count, false, p)
 }
 
-func (p *eventPrinter) say(text string) error {
+// drainLines adds empty lines only for a client that asks, since others take each line for a delivery.
+func drainLines(ctx context.Context, s *lineStream, receiver *client.Receiver, count uint64, acknowledging bool) error {
+	lines := client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)}
+	if s.request.Header.Get(pulseHeader) != "true" {
+		return receiver.Drain(ctx, count, acknowledging, lines)
+	}
+	p := &keptAlive{out: lines.Writer, print: lines.Print}
+	defer p.repeat("\n", pulseEvery)()
+	return receiver.Drain(ctx, count, acknowledging, p)
+}
+
+func (p *keptAlive) repeat(text string, every time.Duration) (stop func()) {
+	done := make(chan struct{})
+	var keeping sync.WaitGroup
+	keeping.Go(func() {
+		for ticks := time.Tick(every); ; {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+				_ = p.say(text) // The request ends with its connection.
+			}
+		}
+	})
+	return func() {
+		close(done)
+		keeping.Wait()
+	}
+}
+
+func (p *keptAlive) say(text string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	_, err := p.out.WriteString(text)
@@ -121,17 +147,14 @@ func (p *eventPrinter) say(text string) error {
 }
 
 // Print implements client.Printer.
-func (p *eventPrinter) Print(d client.Delivery) error {
+func (p *keptAlive) Print(d client.Delivery) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	event := append(append(append(p.out.AvailableBuffer(), "id: "...), d.Stream...), ':')
-	event = append(strconv.AppendUint(event, d.Seq, 10), "\ndata: "...)
-	_, err := p.out.Write(append(d.AppendJSON(event), "\n\n"...))
-	return err
+	return p.print(d)
 }
 
 // Flush implements client.Printer.
-func (p *eventPrinter) Flush() error { return p.say("") }
+func (p *keptAlive) Flush() error { return p.say("") }
 
 // isPassing reports whether asking again may help. An EventSource does that only after the status 200.
 func isPassing(err error) bool {

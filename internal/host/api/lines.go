@@ -198,7 +198,7 @@ func deliver(r *Request, open opener) (any, error) {
 			if s.events != nil {
 				err = drainEvents(inTouch, s, receiver, *count)
 			} else {
-				err = receiver.Drain(inTouch, *count, acknowledging, client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
+				err = drainLines(inTouch, s, receiver, *count, acknowledging)
 			}
 			if err != nil && inTouch.Err() != nil {
 				err = context.Cause(inTouch)

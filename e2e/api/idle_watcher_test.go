@@ -5,21 +5,21 @@ import (
 	"encoding/json"
 	"net"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/idle-watcher-leaves-a-sound-member.md.
 func TestAnIdleExampleWatcherStaysWithItsSoundMember(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
 	for program := range ExampleClients {
 		t.Run(program, func(t *testing.T) {
 			t.Parallel()
-			if known.Bug(t, "left its sound member") {
-				return
-			}
 			d := NewDevice(t, "server").Found("storage,display")
 			d.Deploy("input \"bell\" { type = int }\noutput \"rings\" { from = bell }\n")
 			d.Send("bell", "1")
@@ -37,12 +37,17 @@ func TestAnIdleExampleWatcherStaysWithItsSoundMember(t *testing.T) {
 			Must(t, err)
 			Must(t, watcher.Start())
 			t.Cleanup(func() { _ = watcher.Wait() })
-			_, err = bufio.NewReader(printed).ReadString('\n')
+			lines := bufio.NewReader(printed)
+			_, err = lines.ReadString('\n')
 			Must(t, err)
 			Must(t, sleeper.SetDeadline(time.Now().Add(25*time.Second))) // The clients give a silent member 10 s.
 			if call, err := sleeper.Accept(); err == nil {
 				call.Close()
 				t.Error("the watcher left its sound member for one that sleeps")
+			}
+			d.Send("bell", "2")
+			if line, err := lines.ReadString('\n'); err != nil || !strings.Contains(line, "2") {
+				t.Errorf("after its rest, the watcher printed %q: %v", line, err)
 			}
 		})
 	}
