@@ -25,6 +25,5 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 - Under a deploy every 0.7 s, a `request` once stopped for 11 s after the leader, which ran it, was killed. It lost nothing, and 13 other runs of that build passed.
 - Of 900 seeds of `TestAHolderWithAVerySlowDiskLetsAnotherLead`, 349, 502 and 759 need a second election. Seed 221 of `TestAnOverfullBodyDrainsThroughDelays` [takes over a minute](bugs/timer-ahead-at-a-gate.md#in-a-body-that-stays-full).
 - `TestARunningHostThatJoinsAgainServesMQTT` failed once in about 70 runs.
-- `TestAFullBodyLosesNothingInALoopThatEndsByItself` failed once in a full run on a machine with four runnable threads for each core. Its lamp got a DISCONNECT with "quota exceeded" in place of an answer, which by reading is the end of a session whose queue has overflowed. We then ran it 60 at a time on 24 cores. It failed in 1 of 783 runs, and at `78350ae1` in 1 of 783, so the release has it too. We did not read `errors` in a failed run, and do not know the cause.
 
 [The known issues](../docs/known-issues.md#unexplained-events) sum up those that may have broken a promise.

@@ -12,4 +12,4 @@ fetched, and gave a zero value in its place.
 
 **Cost.** None.
 
-**Test.** `TestADelayEmitsNothingForAnItemThatIsLost`, which failed before.
+**Test.** `TestADelayEmitsNothingForAnItemThatIsLost`, which failed before. `TestARecoveryWithoutSomeLargeValuesInventsAndRepeatsNone` has the delay and the window on a real host.

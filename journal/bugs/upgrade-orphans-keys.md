@@ -32,4 +32,4 @@ can only be the owner's own text.
 **Test.** `TestStateUnderASignedZeroGoesToZero`, which failed before. `TestTheUpgradeReportsTheSignedZerosThatCannotBeMoved` covers the report.
 `TestATieThatTheFirstReleaseRoundedDownKeepsItsState` is marked.
 
-**Closed.** What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading-to-version-6) has the step, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.
+What is left comes only from data that an earlier release wrote, so [the changelog](../../CHANGELOG.md#upgrading-to-version-6) has the step. Its marked test was deleted for a while, and is back, since nothing else showed the tie.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -88,4 +89,23 @@ func TestTheUpgradeReportsKeysThatFixedHasMade(t *testing.T) {
 		o.tell("in", "21.2", "22.4")
 		o.reportsAtUpgrade(want)
 	}
+}
+
+// journal/bugs/upgrade-orphans-keys.md
+func TestATieThatTheFirstReleaseRoundedDownKeepsItsState(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has 1 2 1, not 1 2 3") {
+		return
+	}
+	const source = `input "in" { type = float }; ` + counting + `; from = in; key = %s;}; output "out" { from = it }`
+	o := newOwner(t, `input "in" { type = float }`)
+	o.putFormer(fmt.Sprintf(source, "fixed(value, 1)"), false)
+	present := o.config.Instances
+	o.config.Instances = program.Load(o.checked(fmt.Sprintf(source, `"21.2"`), false), o.kinds)
+	o.sleep("")
+	o.tell("in", "21.25")
+	o.tell("in", "21.25")
+	o.config.Instances = present
+	o.sleep("")
+	o.tell("in", "21.25")
+	o.shows("out", "1 2 3")
 }
