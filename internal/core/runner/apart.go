@@ -158,7 +158,7 @@ func (r *Runner) dispatch() {
 
 // planErrand returns nil if the unit has nothing to do.
 func (u *unit) planErrand() *errand {
-	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64}
+	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64, paused: u.runner.paused}
 	e.kept, e.version = u.runner.Keepsakes[u.index], u.nextVersion()
 	if !u.begun {
 		e.begins, e.first, e.count = true, u.firstCall(), 1

@@ -46,6 +46,8 @@ type errand struct {
 	// present is the time at which it left, and soonest the order of the first timer that it has set for then or before.
 	present, soonest int64
 	count            int
+	// paused is the Runner's as it left.
+	paused []int
 	// made is the bytes of its results, and taken how many of those the loop has carried out.
 	made, taken int
 	// misled is set if the last of those failed only as it was carried out.

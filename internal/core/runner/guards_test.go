@@ -94,6 +94,23 @@ func TestAJoinThatSaysPassGoesOnInAPause(t *testing.T) {
 	}
 }
 
+// The photo waits for its sibling, which is in front of a join that says "pass". Its own path has none.
+func TestAValueThatWaitsForOneThatMayBePassedIsNotPassedOnItsWayToTimers(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, twoSources+`input "bell" { type = int }; merge "loose" {; from = [far, bell]; if_stuck = "pass";};
+		debounce "it" {; from = [loose, photos, smoke]; for = "2s"; key = value / 10 >= 1;}`)
+	o.lasting = true
+	o.tellLater("photos", "1")
+	o.sleep("far")
+	o.tellLater("photos", "2", "3")
+	o.live(o.now + int64(time.Minute))
+	o.tellLater("smoke", "99")
+	o.live(o.now + int64(time.Minute))
+	o.pause()
+	o.live(o.now + int64(time.Minute))
+	o.shows("out", "3 99")
+}
+
 func TestAJoinThatLeadsToNoSuchTimersGoesOnInAPause(t *testing.T) {
 	t.Parallel()
 	o := pauseACancel(t, `delay "it" {; from = [far, smoke]; for = "2s";}`)

@@ -36,6 +36,9 @@ type Testimony struct {
 func (c *call) testify(in *inlet) {
 	r := c.runner
 	told := Testimony{Component: c.unit.index, Origin: c.origin, Now: c.now, Present: r.now, Paused: r.paused, Margin: r.Margin}
+	if e := c.unit.errand; e != nil { // The call was chosen then.
+		told.Paused = e.paused
+	}
 	if in != nil {
 		if told.Input, told.Count = in.position(), 1; in.main != nil {
 			told.Skimmed = in.cursor + 1

@@ -32,5 +32,5 @@ func (s Stops) Unguarded() []bool {
 
 // guards reports whether a component's timers, and the values of all its sources, wait for what a pause has left stuck.
 func (f *search) guards(c int, s stuck) bool {
-	return f.guarded != nil && f.guarded[c] && f.IsPlaced(s.cause) && !s.passable
+	return f.guarded != nil && f.guarded[c] && f.IsPlaced(s.cause) && !s.unguarded
 }

@@ -106,8 +106,9 @@ type stuck struct {
 	behind int
 	// edge is the one by which it will reach the component in hand.
 	edge int
-	// passable is set from a join on that was told to let others pass it.
-	passable bool
+	// passable is set from a join on that was told to let others pass it, and for what waits for such a one.
+	// unguarded is set for those of them that may have come through that join themselves.
+	passable, unguarded bool
 	// unwatched is set once it has left an input without a host, for a join where all sources wait. Only a value that
 	// does wait there, and so is stuck itself, must keep a watchdog from firing.
 	unwatched bool
@@ -286,7 +287,8 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 			}
 			wait := Wait{After: all[first].origin, For: all[first].cause, MayEnd: f.mayEnd(c, all[first])}
 			if origin, waits := f.waitingFor(edge, &wait.After); waits && origin.Compare(&wait.After) > 0 {
-				wait.Begun, all = true, append(all, stuck{origin: origin, cause: wait.For, behind: f.writer(edge), edge: edge, passable: all[first].passable, mayGo: wait.MayEnd})
+				wait.Begun, all = true, append(all, stuck{origin: origin, cause: wait.For, behind: f.writer(edge), edge: edge, passable: all[first].passable, mayGo: wait.MayEnd,
+					unguarded: all[first].unguarded && f.leeways[f.writer(edge)].released.Sign() != 0})
 			}
 			f.Values[edge] = wait
 		}
@@ -366,7 +368,9 @@ func (f *search) passOn(c int, all []stuck) {
 		} else if f.holdsAll(c, s) { // all of its sources now wait
 			s.behind, s.unwatched = c, s.unwatched || s.behind == graph.None
 		}
-		s.passable = s.passable || f.Graph.Components[c].IfStuck == shape.Pass
+		if f.Graph.Components[c].IfStuck == shape.Pass {
+			s.passable, s.unguarded = true, true
+		}
 		if like := (likeness{s.behind, f.lasts(s), f.guards(c, s), s.passable, s.unwatched, s.standing}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
