@@ -55,7 +55,7 @@ A test of the lab's own `mixed` programs showed three causes. [The decision](../
 A join that one source reaches by all its inputs needs no choice, and kept its order by waiting, even for a value that was stuck in an `input`. The fleet reported that in about one of 1,000 losses of a capability. Merely letting the others pass swapped two paths, since only the join then moved the stuck value.
 
 Such a value has set out on no path, so the input can move it on all of them at once. From language 7 nothing waits for it, and on its return the input starts behind the last turn of any such join (`stall/reentry.go`). The leader already told each runner a turn of that sort, for its timers.
-That is not done if the input leads to a comparison, to a join that says `"wait"` or to timers, where a later turn would change the answer. If a deploy adds one of those after a value has been passed, that value still takes its later turn, unless it would now be compared. The deploy then asks. Our first version let its paths swap in all three cases.
+That is not done if the input leads to a comparison, to a join that says `"wait"` or to timers, where a later turn would change the answer. A deploy that adds one of those after a value has been passed asks first. Our first version let that value's paths swap. Our second moved every input's values that are not compared, and one seed in 10,000 showed that this made a `delay`'s values too young.
 
 `TestAnotherSourcePassesAValueInAnInputAtAJoinThatNeedsNoChoice` was marked. Without the later turn, it and `TestAJoinThatOneSourceReachesByAllInputsWaitsForThatInput` fail.
 

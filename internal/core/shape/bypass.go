@@ -29,9 +29,9 @@ type Bypass struct {
 	Exposed bool
 	// Timed is set for a component that may have timers, and for all in front of one.
 	Timed bool
-	// Reenters is set for an input that leads to no comparison, whose values can so take a later turn on all their paths at once.
-	// Yields is set if it also leads to no timers, and to no join that was told to wait. Nothing need wait while that has no host.
-	Reenters, Yields bool
+	// Reenters is set for an input that leads to no timers, and to nothing at which all sources wait. No join need wait while that
+	// has no host, since its values can take a later turn on all their paths at once.
+	Reenters bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
 	// Carries is set if nothing depends on the order in which it emits but its one reader: it has no state, and no other.
@@ -68,8 +68,7 @@ func bypassesOf(components []Component) []Bypass {
 		}
 		b.Timed = b.Timed || mayHaveTimers(&components[c]) && !components[c].Untimed
 		beforeWait[c] = beforeWait[c] || judged[c] || funnels[c] != NoFunnel
-		b.Reenters = components[c].Edge == Input && len(components[c].From) == 0 && !judged[c]
-		b.Yields = b.Reenters && !b.Timed && !beforeWait[c]
+		b.Reenters = components[c].Edge == Input && len(components[c].From) == 0 && !b.Timed && !beforeWait[c]
 		b.Awaited = b.Awaited || b.Strict && funnels[c] == PlainFunnel
 		orders := b.Bypassed && (b.Strict || funnels[c] != NoFunnel) && components[c].IfStuck != Pass
 		for from := range ways.into(c) {

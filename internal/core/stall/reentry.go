@@ -12,9 +12,6 @@ import (
 // Reenters reports whether a component is such an input.
 func Reenters(g *graph.Graph, c int) bool { return g.Language >= OthersSince && g.Bypass(c).Reenters }
 
-// yields reports whether nothing waits for it while it has no host. A deploy can end that after values have been passed.
-func (s Stops) yields(c int) bool { return Reenters(s.Graph, c) && s.Graph.Bypass(c).Yields }
-
 // MustReenter reports whether a component is such an input, and such a join has passed the first value in it.
 func MustReenter(log *ledger.Speculative, c int) bool {
 	g := log.Graph

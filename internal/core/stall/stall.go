@@ -235,7 +235,7 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 			found = append(found, stuck{origin: origin, cause: c, behind: f.writer(edge)})
 		}
 	}
-	if node := f.Graph.Nodes[c]; node.Inbox != graph.None && (f.IsPlaced(c) || !f.yields(c)) {
+	if node := f.Graph.Nodes[c]; node.Inbox != graph.None && (f.IsPlaced(c) || !Reenters(f.Graph, c)) {
 		if origin, waits := f.log.Waiting(node.In + node.Ins - 1); waits {
 			behind := graph.None
 			if f.IsPlaced(c) {

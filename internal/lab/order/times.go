@@ -145,7 +145,7 @@ func (j *Judge) latestAtMost(c int, due int64) int64 {
 // hasReturned reports whether a pause has ended since the plan, for which a component's timers may have waited.
 func (j *Judge) hasReturned(c int) bool {
 	for back := range j.Returns {
-		if back.At <= j.log.Time && j.returnedAt(c, back.At) {
+		if back.At <= j.log.Time+leeway && j.returnedAt(c, back.At) {
 			return true
 		}
 	}
