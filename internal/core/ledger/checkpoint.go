@@ -183,6 +183,14 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	return c
 }
 
+// ValueBytes is the size of the waiting values that it stores.
+func (c *Checkpoint) ValueBytes() (total int64) {
+	for _, change := range c.streams {
+		total += sizeOf(change.add)
+	}
+	return total
+}
+
 // changeIn stores the values in memory that come after one, and deletes none.
 func (s *stock) changeIn(f folder, after uint64, hasOrigins bool) streamChange {
 	add := slices.Clone(s.recent.from(after + 1))

@@ -30,6 +30,8 @@ const (
 	remoteBytes, indexBytes = 64 << 10, 40
 	// Applying pauses while this many checkpoints' worth of changes wait for the disk.
 	maxCheckpointsBehind = 16
+	// One may store unloggedStretch times its usual size beyond that log, as when doubts are retried. A store takes no larger write.
+	unloggedStretch = 256
 )
 
 // checkpointer moves applied entries into the state store, so that the log can be trimmed.
@@ -217,6 +219,7 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	if r.ledger.Err() != nil {
 		return never
 	}
+	invariant.Check(checkpoint.ValueBytes() <= 2*int64(r.unwritten())+unloggedStretch*int64(r.CheckpointBytes), "a checkpoint stores what the log has brought, and no multiple of that")
 	r.checkpointing, r.checkpointDue, r.waiters, r.staggered = true, 0, nil, len(waiters) == 0
 	r.floodUntil = now + floodGap
 	r.trickleUntil = now + trickleDelay

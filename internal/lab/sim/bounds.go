@@ -22,8 +22,8 @@ const (
 	mostEntryBytes, componentBytes = 64 << 10, 1 << 10
 	// A row of values has a header of up to rowHeaderBytes, which the log has not.
 	rowHeaderBytes = 32
-	// The ledger keeps a checkpoint's description and its values under keys of these kinds.
-	metadataKind, valuesKind = 'b', 'c'
+	// The ledger keeps a checkpoint's description, its values and their uses of blobs under keys of these kinds.
+	metadataKind, valuesKind, usesKind = 'b', 'c', 'n'
 )
 
 // guardBounds checks them until its end is called.
@@ -38,12 +38,13 @@ func (w *world) guardBounds(components int) (end func()) {
 }
 
 // scanRow counts a row that is read during a turn. The trace shows who has passed the bound.
-func (d *drive) scanRow() {
+// A turn may also go through the large values. A Body's limit bounds their number, but here they have as little as 32 bytes.
+func (d *drive) scanRow(key []byte) {
 	w := d.world
-	if !d.inTurn || w.boundedComponents == 0 {
+	if !d.inTurn || w.boundedComponents == 0 || len(key) > 1 && key[1] == usesKind {
 		return
 	}
-	if d.turnRows++; d.turnRows == w.tuning.WindowBytes/rowBytes+turnRows+componentRows*w.boundedComponents {
+	if d.turnRows++; d.turnRows == len(d.blobs)+w.tuning.WindowBytes/rowBytes+turnRows+componentRows*w.boundedComponents {
 		w.trace("the turn", string(debug.Stack()))
 		w.fail("unbounded: one turn has scanned %d rows, for %d components", d.turnRows, w.boundedComponents)
 	}

@@ -315,7 +315,7 @@ func (s snapshot) Scan(lo, hi []byte, visit func(key, value []byte) bool) error 
 		// The slices are valid only during the call, so spoil them for whoever keeps them.
 		key, value := bytes.Clone(row.Key), bytes.Clone(row.Value)
 		s.drive.keysRead++
-		s.drive.scanRow()
+		s.drive.scanRow(row.Key)
 		more := visit(key, value)
 		clear(key)
 		clear(value)

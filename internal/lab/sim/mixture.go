@@ -33,15 +33,23 @@ func (w *world) prepareMixture() {
 	w.onDisplays, w.shared, w.light, w.withDevices = w.oneIn(2), w.oneIn(2), !w.oneIn(4), false
 	w.tuning.CheckpointBytes, w.tuning.ChunkBytes = pick(t, 2<<10, 8<<10, 8<<10, 256<<10), pick(t, 512, 4<<10)
 	w.tuning.WindowBytes, w.tuning.UnsavedBytes = pick(t, 1<<10, 4<<10, 16<<10), pick(t, 2<<10, 16<<10)
-	if w.oneIn(2) {
+	if w.oneIn(3) {
 		w.expectRemote()
+		w.tuning.ChunkBytes = 16 << 10 // A base of some MB goes a chunk in each of its long round trips.
 	}
 }
 
 func (w *world) playMixture() {
-	x := &mixture{fan: w.spreadFan(), edits: !w.oneIn(3), cramps: w.oneIn(2), returns: !w.oneIn(3), remote: w.secrets != nil && len(w.machines) == 3}
+	if w.secrets == nil {
+		for range w.random.IntN(3) {
+			w.join(pick(&w.timeline, []string{"display"}, []string{"sensor"}), func() {})
+		}
+		w.settle()
+		w.takeBackups()
+	}
+	x := &mixture{fan: w.spreadFan(), edits: !w.oneIn(3), cramps: w.oneIn(2), returns: !w.oneIn(3), remote: w.secrets != nil}
 	w.trace("the run", "has edits", x.edits, "cramps", x.cramps, "returns", x.returns, "remote", x.remote)
-	if x.remote && w.oneIn(3) {
+	if x.remote && w.oneIn(4) {
 		x.seatRemote()
 		w.settle()
 	}
@@ -149,9 +157,8 @@ func (x *mixture) needBack() heal {
 	on, epoch := x.goAway(pick(&x.timeline, others...)), x.newest.Plan.Epoch
 	x.wait(x.between(0, 500*ms))
 	x.bringBack()
-	if x.oneIn(2) {
-		x.watchFor(5*time.Second, func() bool { return back.running() && back.process.member.Status().Copied > 0 })
-	} else {
+	early := x.oneIn(2)
+	if !early {
 		x.watchFor(5*time.Second, func() bool {
 			return back.running() && back.process.member.Status().LacksBytes > 0 || x.newest.Plan.Epoch > epoch+1
 		})
@@ -160,14 +167,16 @@ func (x *mixture) needBack() heal {
 	rely := back.unreliable(x.review)
 	x.review()
 	x.chokes = append(x.chokes, x.impair(x.machines, []*machine{back}, choking), func() { x.after(chokeTime, rely) })
-	if x.oneIn(2) {
+	if early { // Its copy has been offered, and is on its way.
+		x.wait(chokeTime + x.between(0, time.Second))
+	}
+	if !x.remote || x.oneIn(4) {
 		return on
 	}
-	if on(); x.remote { // The copy is still on its way.
-		x.seatRemote()
-		x.wait(x.between(0, 2*time.Second))
-	}
-	return func() {}
+	on()
+	x.seatRemote()
+	x.watchFor(2*chokeTime, func() bool { return !x.joint() && slices.ContainsFunc(x.holders(), func(m *machine) bool { return m.remote }) })
+	return x.kill(x.leader())
 }
 
 // cramp leaves little room on one disk, or under the owner's limit.

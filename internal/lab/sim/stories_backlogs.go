@@ -14,7 +14,7 @@ var backlogStories = []story{
 	{darkStory, 0, 3, (*world).darkDisplays},
 	{neededStory, 3, 3, (*world).neededReturns},
 	{neededOfFiveStory, 5, 5, (*world).neededReturns},
-	{mixtureStory, 0, 3, (*world).playMixture},
+	{mixtureStory, 3, 3, (*world).playMixture},
 }
 
 func (w *world) showOnDisplays() {
