@@ -57,4 +57,4 @@ Each connection may have 32 KiB of small messages without drawing, so ordinary t
 Waiting alone would let eight dead devices without a keep-alive stop all large messages for good. So a connection is closed, with a report, if it holds some of the pool, has taken nothing for the broker's usual 30 s, and others wait.
 The first design counted only whole messages as progress. Ten frames that share a link of 1 MB/s would then all be closed just before they finished, again and again. So a listener also reports each second in which a socket has taken part of one.
 
-The pool has a fixed size, since the leader does not know the memory of a listener's host, and each Body that serves MQTT has its own. A new leader does not know what a listener still holds, so each election can add one pool's worth until those connections end.
+The pool has a fixed size, since the leader does not know the memory of a listener's host, and each Body that serves MQTT has its own.

@@ -31,7 +31,10 @@ That takes at least eight stalled subscribers with different messages. Smaller m
 The cure is to send a large message over the link in pieces, as its socket takes them. That changes the link's protocol, and was not built.
 `TestStalledSubscribersHoldUpNoLargeMessageOfAnother` is marked to fail.
 
-## An election forgets the count (open)
+## An election forgot the count
 
-The count is in the leader's memory. A new leader begins at nothing, so each election lets stalled subscribers take up to 32 MiB more, until their connections end. The listener would have to say what it holds when it meets a leader, which needs a new event.
-`TestANewLeaderKnowsWhatAListenerHolds` is marked to fail.
+The count was in the leader's memory. A new leader began at nothing, so each election let stalled subscribers take up to 32 MiB more.
+
+**Fix.** From version 7, a session's stored progress ends with what its connection has of the pool. It is saved in the same step as the deliveries and reports that change it, so a new leader's count is exact. To have the listener say what it holds would need a new event, and would miss the batches that are yet to be sent again.
+
+**Cost.** A session that has some of the pool is stored with each such step, also at QoS 0. `TestANewLeaderKnowsWhatAListenerHolds` was marked to fail.

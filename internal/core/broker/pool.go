@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // A delivery is in its listener's memory until the socket takes it. Each connection may have ownBytes of small ones there.
@@ -29,7 +30,12 @@ type pool struct {
 }
 
 // parcel is one copy of a message of at least ownBytes, which its receivers in one batch share.
-type parcel struct{ weight, receivers int }
+type parcel struct {
+	parcelName
+	weight, receivers int
+}
+
+type parcelName struct{ listener, batch, message uint64 }
 
 // debt is what one connection has of the pool.
 type debt struct {
@@ -79,7 +85,7 @@ func (b *Broker) draw(s *session, it *item) {
 			p.fresh = map[uint64]*parcel{}
 		}
 		if p.fresh[it.id] == nil {
-			p.fresh[it.id] = &parcel{weight: weight}
+			p.fresh[it.id] = &parcel{parcelName: parcelName{s.listener.id, s.listener.batches + 1, it.id}, weight: weight}
 		}
 		shared := p.fresh[it.id]
 		if shared.receivers++; shared.receivers == 1 {
@@ -89,12 +95,48 @@ func (b *Broker) draw(s *session, it *item) {
 	case s.unwritten >= ownBytes:
 		d.small, p.drawn = d.small+weight, p.drawn+weight
 	}
-	s.unwritten += weight
+	if s.unwritten += weight; d.isOwed() {
+		b.touch(s)
+	}
+}
+
+// encodeDebt is for the next leader, which would otherwise let those that have stalled take a whole pool again.
+func (s *session) encodeDebt() (data []byte) {
+	d := &s.debt
+	if !d.isOwed() || s.listener == nil {
+		return nil
+	}
+	data = wire.AppendUints(nil, uint64(s.unwritten), uint64(d.small))
+	for _, owed := range d.parcels {
+		data = wire.AppendUints(data, owed.batch, owed.message, uint64(owed.weight), uint64(d.sent-owed.until))
+	}
+	return data
+}
+
+// loadDebt draws it again. The sessions share the parcels that they had in common.
+func (b *Broker) loadDebt(s *session, parcels map[parcelName]*parcel) {
+	r, p := wire.NewReader(s.storedDebt), &s.listener.pool
+	if s.storedDebt = nil; !r.More() {
+		return
+	}
+	s.unwritten, s.debt = r.Small(), debt{small: r.Small(), tookAt: b.facts.Now}
+	for p.drawn += s.debt.small; r.More(); {
+		name, weight := parcelName{s.listener.id, r.Uint(), r.Uint()}, r.Small()
+		if parcels[name] == nil {
+			parcels[name], p.drawn = &parcel{parcelName: name, weight: weight}, p.drawn+weight
+		}
+		parcels[name].receivers++
+		s.debt.parcels = append(s.debt.parcels, owedParcel{parcels[name], -int64(r.Uint())})
+	}
+	b.store.check(r.Err())
 }
 
 // repay takes the weight of deliveries that have left the listener's memory. An earlier term may have sent them.
 func (b *Broker) repay(s *session, weight int) {
 	p, d := &s.listener.pool, &s.debt
+	if d.isOwed() && weight > 0 {
+		b.touch(s)
+	}
 	s.unwritten, d.tookAt = max(0, s.unwritten-weight), b.facts.Now
 	small := min(d.small, max(s.unwritten-ownBytes, 0))
 	p.drawn, d.small = p.drawn-d.small+small, small

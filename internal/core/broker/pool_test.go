@@ -108,14 +108,23 @@ func TestStalledSubscribersHoldUpNoLargeMessageOfAnother(t *testing.T) {
 }
 
 func TestANewLeaderKnowsWhatAListenerHolds(t *testing.T) {
-	if known.Bug(t, "after an election") {
-		return
-	}
 	const fit = poolBytes / frameBytes
 	r := newRig(t)
 	frames := r.frames(fit + 1)
 	r.elect()
 	if r.settle(); countAll(frames, brokerlink.Deliver) > fit {
 		t.Errorf("after an election the listener holds %d large messages, with room for %d", countAll(frames, brokerlink.Deliver), fit)
+	}
+	frames[0].written(frames[0].orders[len(frames[0].orders)-1])
+	if r.settle(); frames[fit].count(brokerlink.Deliver) != 1 {
+		t.Fatal("the room that an earlier leader gave out has not come back")
+	}
+	for _, frame := range frames[1:] {
+		frame.written(frame.orders[len(frame.orders)-1])
+	}
+	r.settle()
+	r.elect()
+	if r.settle(); r.broker.listeners[0].pool.drawn != 0 {
+		t.Errorf("a leader counts %d bytes that have all been written", r.broker.listeners[0].pool.drawn)
 	}
 }

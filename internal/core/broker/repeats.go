@@ -124,11 +124,11 @@ func (b *Broker) noteLoss(s *session, l *listener) {
 
 // appendRepeats leaves empty the places in which version 6 kept a trail of a client's last messages.
 func (p *progress) appendRepeats(data []byte) []byte {
-	if p.backstop == (backstop{}) && p.duplicate == 0 {
+	if p.backstop == (backstop{}) && p.duplicate == 0 && len(p.storedDebt) == 0 {
 		return data
 	}
 	data = wire.AppendUints(wire.AppendInt(data, p.backstop.at.At), p.backstop.at.Epoch, 0, 0)
-	return wire.AppendUints(wire.AppendBool(data, p.backstop.settled), uint64(p.duplicate))
+	return append(wire.AppendUints(wire.AppendBool(data, p.backstop.settled), uint64(p.duplicate)), p.storedDebt...)
 }
 
 // readRepeats finds no backstop in what version 6 stored, but may find a trail.
@@ -142,5 +142,6 @@ func (p *progress) readRepeats(r *wire.Reader) {
 	}
 	if r.More() {
 		p.backstop, p.duplicate = backstop{at, r.Bool()}, uint16(r.Uint())
+		p.storedDebt = r.Rest()
 	}
 }

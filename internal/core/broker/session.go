@@ -89,6 +89,8 @@ type progress struct {
 	duplicate uint16
 	// trail is kept only at version 6. After that it goes when the session next changes.
 	trail trail
+	// storedDebt is what its connection has of its listener's pool, while that is being stored or loaded. Version 6 has none.
+	storedDebt []byte
 }
 
 type session struct {
@@ -180,7 +182,7 @@ func readSessions(st *store) []*session {
 }
 
 func (b *Broker) loadSessions() {
-	byID := map[uint64]*session{}
+	byID, parcels := map[uint64]*session{}, map[parcelName]*parcel{}
 	for _, s := range readSessions(&b.store) {
 		switch byID[s.id] = s; {
 		case s.Ended:
@@ -194,6 +196,7 @@ func (b *Broker) loadSessions() {
 		}
 		if s.listener = b.listener(s.Fence.Listener); s.listener != nil {
 			s.listener.sessions[s.Fence.Conn] = s
+			b.loadDebt(s, parcels)
 		}
 		s.movedAt, s.resubscribeBy, s.hasBacklog = b.facts.Now, b.facts.Now+resubscribePatience, true
 		s.lastReplay = b.lastID
@@ -246,7 +249,8 @@ func (b *Broker) storeSession(s *session) {
 		b.dropTrail(s)
 	}
 	if !s.deleted {
-		progress = s.encode(make([]byte, 0, 256), b.facts.View.Version >= backstopSince)
+		s.storedDebt = s.encodeDebt()
+		progress, s.storedDebt = s.encode(make([]byte, 0, 256), b.facts.View.Version >= backstopSince), nil
 	}
 	b.store.note(progressTable, numberKey(s.id), progress)
 	if s.termsChanged {
