@@ -175,7 +175,9 @@ func (x *mixture) needBack() heal {
 	}
 	on()
 	x.seatRemote()
-	x.watchFor(2*chokeTime, func() bool { return !x.joint() && slices.ContainsFunc(x.holders(), func(m *machine) bool { return m.remote }) })
+	x.watchFor(2*chokeTime, func() bool {
+		return !x.joint() && slices.ContainsFunc(x.holders(), func(m *machine) bool { return m.remote })
+	})
 	return x.kill(x.leader())
 }
 
