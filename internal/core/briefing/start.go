@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -50,7 +51,7 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *view.Plan, host view.Ho
 		for _, flow := range saved.Flows[node.Out : node.Out+node.Outs] {
 			dst = wire.AppendBool(wire.AppendUints(dst, flow.Head), flow.Watched)
 		}
-		due, _ := saved.FirstDue(c)
+		due, _ := stall.EarliestDue(&saved.Metadata, c)
 		if dst = wire.AppendInt(wire.AppendBool(dst, account.Timers > 0), due); account.Timers > 0 {
 			timed = wire.AppendBytes(wire.AppendUints(timed, uint64(c)), "")
 		}

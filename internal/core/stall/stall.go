@@ -257,7 +257,7 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 
 // BeforeTimers returns the last origin that is sure to go before all of a component's timers, if it has any.
 func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known bool) {
-	due, known := log.FirstDue(c)
+	due, known := EarliestDue(&log.Metadata, c)
 	origin = record.Through(max(due, math.MinInt64+1) - 1)
 	// One that was overdue when it was set goes after all that stems from the call that set it.
 	if account := &log.Accounts[c]; account.Last.Seq != 0 {

@@ -3,6 +3,7 @@ package stall
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -27,3 +28,12 @@ func isLate(origin *record.Origin) bool { return origin.Now-int64(StaleAfter) > 
 
 // InFuture reports whether a time is from a clock that has since gone back.
 func InFuture(at, present int64) bool { return at > present+int64(StaleAfter) }
+
+// EarliestDue is the soonest that a component's first timer can be due. One that a value from before an outage has set
+// does not move when the date is set, and only its runner can tell which those are. See journal/bugs/overdue-timer-is-not-awaited.md.
+func EarliestDue(log *judge.Metadata, c int) (due int64, known bool) {
+	if due, known = log.FirstDue(c); known {
+		due = min(due, log.Accounts[c].Due)
+	}
+	return due, known
+}
