@@ -112,6 +112,7 @@ today's are in [performance](../docs/performance.md).
 | [Timers on time](timers-on-time.md) | The time moves on within a log entry. |
 | [Late timers](late-timers.md) | What a case's `away` plays, and what comparing it with the runner found. |
 | [Sources that share a connection](shared-connections.md) | A second cursor takes the values that may pass. |
+| [Checks that had followed the product](stricter-checks.md) | Each is as strict as it was, or the old one is shown to be wrong. |
 | [One test of order](one-test.md) | How a simulated Body is held to a case, and what that found. |
 | [A join's choice](join-choice.md) | A join that could swap paths waits, or its author chooses. |
 | [Edits](edits.md) | A deploy starts from present values. |
