@@ -49,6 +49,9 @@ Later seeds showed more ways, all in a second deploy that came before some block
 At seed 102397 a variable's `get` became its `from` too, and the waiting requests for its value set it. The deploy took the connection for one that it had, since it compared only the sources.
 It now compares what each is read for, in one place for both gained and lost connections (`preview.rewiring`).
 
+An independent tester (a model) then found two more edits that asked nothing. A `combine` whose fields were swapped or renamed gave waiting values in the other field, and so did a `parse` with another `type`.
+The first had kept its connections, and a type was no part of the `Sense`. A slot's name now counts as its use, and a type counts unless it only declares a result or a state.
+
 ## Effects that a dry run did not name
 
 Seed 3600 had an effect behind the program's own `mqtt_in`, which a present value set off through the broker. Seed 4349 had one behind a variable that had yet to begin. The dry run now follows both (`preview.flow`), also for retained messages.

@@ -23,7 +23,16 @@ type source struct {
 }
 
 // reading is the edges by which a block reads one source, and what each is for.
-type reading struct{ edges, uses []int }
+type reading struct {
+	edges []int
+	uses  []use
+}
+
+// use is a slot, or else a place among the inputs of a block that some of them steer.
+type use struct {
+	slot  string
+	place int
+}
 
 func rewiringOf(from *graph.Graph, k *judge.Carry) rewiring {
 	r := rewiring{make([]bool, len(k.Graph.Edges)), make([]bool, len(from.Edges))}
@@ -76,13 +85,30 @@ func readings(g *graph.Graph, block int, oldPosition func(int) int) map[source]r
 	return all
 }
 
-// useOf tells a slot from any other input. Nothing marks the inputs that steer a block, but they are its last.
-func useOf(c *shape.Component, input int) int {
-	switch {
-	case c.Slot(input) != "":
-		return -1
-	case c.Steered:
-		return len(c.From) - input
+func useOf(c *shape.Component, input int) use {
+	switch slot := c.Slot(input); {
+	case slot != "" && (len(c.Variables()) > 0 || c.FollowsOnly()): // It has its variable's name, which may change.
+		return use{slot: "a variable"}
+	case slot != "":
+		return use{slot: slot}
+	case c.Steered: // Nothing marks the inputs that steer, but they are the last.
+		return use{place: len(c.From) - input}
 	}
-	return 0
+	return use{}
+}
+
+// hasOtherSlots reports whether a kept block loses the source of a slot, or gains a slot.
+func (r rewiring) hasOtherSlots(from *graph.Graph, k *judge.Carry, old, c int) bool {
+	before := from.Components[old].Slots
+	for input, slot := range before {
+		if slot != "" && r.lost[from.Nodes[old].In+input] {
+			return true
+		}
+	}
+	for input, slot := range k.Graph.Components[c].Slots {
+		if slot != "" && r.gained[k.Graph.Nodes[c].In+input] && !slices.Contains(before, slot) {
+			return true
+		}
+	}
+	return false
 }

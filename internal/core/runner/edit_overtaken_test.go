@@ -59,6 +59,25 @@ func TestADeployAsksIfABlockComesToReadAWaitingSourceInAnotherWay(t *testing.T) 
 	}
 }
 
+func TestADeployAsksIfWaitingValuesWouldComeOutInAnotherField(t *testing.T) {
+	t.Parallel()
+	const base = `input "in" { type = string }; input "side" { type = string }; map "far" {; from = in; to = value;}; output "out" {; from = it; keep = 1;};`
+	const parse, combine = `parse "it" {; from = far; type = { %s = float };}`, `combine "it" { from = { %s } }`
+	for _, c := range [][3]string{
+		{parse, "temp", "hum"},
+		{combine, "p = far, q = side", "q = far, p = side"},
+		{combine, "p = far, q = side", "p = far, r = side"},
+		{combine, "p = far", "p = far, q = side"},
+	} {
+		o := newOwner(t, base+fmt.Sprintf(c[0], c[1]))
+		o.sleep("far")
+		o.tellLater("in", `"{}"`)
+		if text, _ := o.said(base+fmt.Sprintf(c[0], c[2]), false); !strings.Contains(text, "{it edited  [the meaning") && !strings.Contains(text, "{it edited  [earlier values") {
+			t.Errorf("from %s to %s it says %s", c[1], c[2], text)
+		}
+	}
+}
+
 const scene = `input "in" { type = int }; variable "level" { start = 1 }; map "far" {; from = in; to = value;};
 	mqtt_out "say" {; from = %s; topic = "scene/${value}";};`
 

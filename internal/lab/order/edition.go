@@ -201,6 +201,7 @@ var edits = []edit{
 	{"remove", (*Edition).remove},
 	{"rewire", func(e *Edition, at int) bool { return e.rewire(at, carrier, "SOURCE") }},
 	{"join", func(e *Edition, at int) bool { return e.rewire(at, regexp.MustCompile(`from = \[`), "${0}SOURCE, ") }},
+	{"swap fields", replacing(`a = (\w+), b = (\w+)`, "a = $2, b = $1")},
 	{"disconnect", replacing(`from = \[\w+, `, "from = [")},
 	{"reword", replacing(`([*+] )\d+\b`, "${1}SERIAL")},
 	{"reword", replacing(`% \d+ (>|==) 0`, "% SERIAL $1 0")},

@@ -141,7 +141,16 @@ func (b *builder) traceOf(attribute string) io.Writer {
 	return b.config
 }
 
+// Type counts towards the block's Sense, since it can decide what a parse or a worker gives. A state's does not, nor one that is only Declared.
 func (b *builder) Type(attribute string) *value.Type {
+	t := b.writtenType(attribute)
+	if attribute != "state" && b.config != nil {
+		b.noteSense(attribute, t)
+	}
+	return t
+}
+
+func (b *builder) writtenType(attribute string) *value.Type {
 	t, text := b.share(b.typeOf(b.require(attribute), 0))
 	b.note(text)
 	return t
@@ -151,7 +160,7 @@ func (b *builder) Declared() *value.Type {
 	if !b.Has("type") {
 		return nil
 	}
-	return b.Type("type")
+	return b.writtenType("type")
 }
 
 func (b *builder) Entries(attribute string) (names []string) {

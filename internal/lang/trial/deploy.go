@@ -91,6 +91,7 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 			part.Timed = true
 		}
 	}
+	m.inheritRetained(&old, change.Was)
 	for c, was := range change.Was {
 		if holding := edit.Of(p.Components[c].Name).Holding; holding.Waits() {
 			m.call(c, func(ctx component.Context) error {
@@ -106,7 +107,6 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 			m.call(c, beginner.Begin)
 		}
 	}
-	m.inheritRetained(&old, change.Was)
 	return m.advance(m.now)
 }
 

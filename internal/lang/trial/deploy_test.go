@@ -60,6 +60,12 @@ func TestEdits(t *testing.T) {
 			before: scenes, after: scenes + `mqtt_in "late": topic = "scene/#"` + "\n" + `mqtt_in "deaf": topic = "scene/#"; retained = "ignore"`,
 			steps: `send "door" { values = ["evening", "night"] }; expect "heard" { values = ["evening", "night"] }; expect "other" { values = [] }
 				deploy {}; expect "late" { values = ["evening", "night"] }; expect "deaf" { values = [] }; expect "heard" { values = [] }`},
+		"a new input gets what was retained before what its deploy publishes": {
+			before: `mqtt_out "scene": from = door; topic = "scene"; retain = true`,
+			after: `mqtt_out "scene": from = door; topic = "scene"; retain = true
+				mqtt_out "mode": from = armed; topic = "scene"; payload = "armed"; retain = true
+				mqtt_in "late": topic = "scene"`,
+			steps: `send "door" { value = "evening" }; deploy {}; expect "late" { values = ["evening", "armed"] }`},
 		"a new reader gets each key once, and a kept one nothing": {
 			before: rooms + `output "kept": from = chilly`, after: rooms + `output "kept": from = chilly` + "\n" + `output "o": from = chilly`,
 			steps: readings + `expect "kept" { values = [{ room = "attic", on = false }, { room = "den", on = true }, { room = "hall", on = true }] }; deploy {}
