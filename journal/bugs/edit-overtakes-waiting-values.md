@@ -52,6 +52,10 @@ It now compares what each is read for, in one place for both gained and lost con
 An independent tester (a model) then found two more edits that asked nothing. A `combine` whose fields were swapped or renamed gave waiting values in the other field, and so did a `parse` with another `type`.
 The first had kept its connections, and a type was no part of the `Sense`. A slot's name now counts as its use, and a type counts unless it only declares a result or a state.
 
+## A variable that moves a timer
+
+At seed 206226 a new value of a variable waited, which would have ended a `debounce`'s running wait before the deploy removed that block. A value on its way to a slot had not counted, since it makes nothing emit. It now does if the block has timers (`leadsOn`).
+
 ## Effects that a dry run did not name
 
 Seed 3600 had an effect behind the program's own `mqtt_in`, which a present value set off through the broker. Seed 4349 had one behind a variable that had yet to begin. The dry run now follows both (`preview.flow`), also for retained messages.

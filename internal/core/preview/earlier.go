@@ -83,7 +83,7 @@ func (e *earlier) isPast(stream int, taken uint64) bool {
 func (e *earlier) awaits(c, inputs int) bool {
 	for input := range inputs {
 		edge := e.Graph.Nodes[c].In + input
-		if !e.Graph.ClosesLoop(edge) && !onlyFills(e.Graph, edge) && !e.isPast(e.Graph.Edges[edge].Stream, e.Cursors[edge]) {
+		if !e.Graph.ClosesLoop(edge) && leadsOn(e.Graph, edge) && !e.isPast(e.Graph.Edges[edge].Stream, e.Cursors[edge]) {
 			return true
 		}
 	}
@@ -132,7 +132,7 @@ func (e *earlier) owing() []bool {
 	for c, node := range g.Nodes {
 		owes[c] = e.holds(c) || e.isOwed(c)
 		for edge := range node.Edges {
-			owes[c] = owes[c] || !onlyFills(g, edge) && e.waitsOn(edge)
+			owes[c] = owes[c] || leadsOn(g, edge) && e.waitsOn(edge)
 		}
 	}
 	e.spread(owes)

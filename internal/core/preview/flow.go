@@ -28,7 +28,7 @@ func flowOf(g *graph.Graph) flow {
 // spread marks all that a marked component may set off.
 func (f flow) spread(marked []bool) {
 	for more := true; more; {
-		f.graph.SpreadBy(marked, func(edge int) bool { return !onlyFills(f.graph, edge) })
+		f.graph.SpreadBy(marked, func(edge int) bool { return leadsOn(f.graph, edge) })
 		more = false
 		for c := range marked {
 			if !marked[c] && f.isFed(c, marked) {
@@ -67,6 +67,13 @@ func asFilter(topic shape.Topic) string {
 		return topic.Start[:strings.LastIndex(topic.Start, "/")+1] + "#"
 	}
 	return topic.Start
+}
+
+// leadsOn reports whether a value on an edge can have its reader emit. A variable's can if it may move the timers of a block.
+func leadsOn(g *graph.Graph, edge int) bool {
+	c := g.Edges[edge].Reader
+	return !onlyFills(g, edge) || len(g.Components[c].Variables()) > 0 &&
+		slices.ContainsFunc(g.Streams[g.Nodes[c].Out].Readers, func(next int) bool { return !g.Components[g.Edges[next].Reader].Plain })
 }
 
 // onlyFills reports whether an edge leads to a slot for which its reader emits nothing. That ends on the same value however late it is filled.

@@ -21,11 +21,11 @@ func inheriting(e *earlier, k *judge.Carry) (components []int) {
 		gets[c] = hearsAnew(e, k, c)
 	}
 	for edge, old := range k.Edges {
-		if old != graph.None && e.waitsOn(old) && !onlyFills(g, edge) {
+		if old != graph.None && e.waitsOn(old) && leadsOn(g, edge) {
 			owes[g.Edges[edge].Reader] = true
 		}
 	}
-	g.SpreadBy(owes, func(edge int) bool { return !onlyFills(g, edge) && !isNew[edge] })
+	g.SpreadBy(owes, func(edge int) bool { return leadsOn(g, edge) && !isNew[edge] })
 	for edge, link := range g.Edges {
 		if owes[g.Owner(link.Stream)] && !onlyFills(g, edge) && isNew[edge] {
 			gets[link.Reader] = true

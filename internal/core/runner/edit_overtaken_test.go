@@ -78,6 +78,17 @@ func TestADeployAsksIfWaitingValuesWouldComeOutInAnotherField(t *testing.T) {
 	}
 }
 
+func TestADeployAsksWhileAWaitingValueWouldEndARunningWait(t *testing.T) {
+	t.Parallel()
+	const base = `input "in" { type = int }; input "span" { type = duration }; variable "linger" {; from = span; type = duration; start = "1h";};
+		debounce "calm" {; from = in; for = linger;}; output "out" { from = %s }`
+	o := newOwner(t, fmt.Sprintf(base, "calm"))
+	o.tellLater("in", "1")
+	o.without("linger")
+	o.tellLater("span", `"1ms"`)
+	o.asks(fmt.Sprintf(base, "in"), "out")
+}
+
 const scene = `input "in" { type = int }; variable "level" { start = 1 }; map "far" {; from = in; to = value;};
 	mqtt_out "say" {; from = %s; topic = "scene/${value}";};`
 
