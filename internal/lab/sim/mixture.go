@@ -154,7 +154,8 @@ func (x *mixture) needBack() heal {
 	if back == nil || len(others) == 0 {
 		return func() {}
 	}
-	on, epoch := x.goAway(pick(&x.timeline, others...)), x.newest.Plan.Epoch
+	other := pick(&x.timeline, others...)
+	on, epoch := x.goAway(other), x.newest.Plan.Epoch
 	x.wait(x.between(0, 500*ms))
 	x.bringBack()
 	early := x.oneIn(2)
@@ -174,9 +175,9 @@ func (x *mixture) needBack() heal {
 		return on
 	}
 	on()
-	x.seatRemote()
+	x.replaceByRemote(other)
 	x.watchFor(2*chokeTime, func() bool {
-		return !x.joint() && slices.ContainsFunc(x.holders(), func(m *machine) bool { return m.remote })
+		return len(x.newest.Needed().Outgoing) == 0 && slices.ContainsFunc(x.holders(), func(m *machine) bool { return m.remote })
 	})
 	return x.kill(x.leader())
 }
@@ -207,15 +208,17 @@ func (x *mixture) setLimit(bytes int64) {
 	set()
 }
 
-// seatRemote adds a remote holder to a home of three. It takes the seat of a laptop, or of a holder that retires.
 func (x *mixture) seatRemote() {
-	if !x.remote {
-		return
+	if x.remote {
+		x.replaceByRemote(pick(&x.timeline, without(x.members(), x.away, x.leader())...))
 	}
+}
+
+// replaceByRemote adds a remote holder to a home of three. It takes the seat of one that becomes a laptop, or retires.
+func (x *mixture) replaceByRemote(old *machine) {
 	x.remote = false
-	old := pick(&x.timeline, without(x.members(), x.away, x.leader())...)
 	remote := x.joinRemote()
-	if x.oneIn(2) {
+	if x.oneIn(3) {
 		old.battery = true
 		x.kill(old)()
 		return

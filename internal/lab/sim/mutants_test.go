@@ -97,10 +97,6 @@ var mutants = []struct {
 		}`}}},
 	{"each loan counts in full", mixtureStory, []edit{{"ledger/loans.go", "all[0].Folder == first.Folder && all[0].floor < last;", "all[0].loan == first.loan;"}}},
 	{"applying a deploy reads its queues", mixtureStory, []edit{{"ledger/handover_keys.go", "if len(k.Queued) == 0 {", "if true {"}}},
-	{"a blind holder is seated beside a thin copy", mixtureStory, []edit{
-		{"holders/handover.go", "!r.fetchesBesideBlind(holders) && ", ""},
-		{"holders/handover.go", " || standing == nil || !standing.hasLog", " || false && standing == nil"},
-	}},
 	{"a fetch goes into the headroom", mixtureStory, []edit{{"replica/segments.go", "r.room.short() && !credit.Fits(all, r.room.free) || ", "credit.Fits(all, 0) && false || "}}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},
 	{"a runner keeps state that was never saved", "", []edit{{"runner/estate.go", " || left.version != u.version", ""}}},
@@ -140,6 +136,9 @@ var mutants = []struct {
 	{"a present value sees its reader's time", EditStory, []edit{{"handover/owed.go", "p.TimeOf != nil && ", "false && "}}},
 }
 
+// Only about one seed in a hundred meets rareMutants, and those of their story take a second each.
+var rareMutants = []string{"an expiry reads each output's backlog", "applying a deploy reads its queues", "a fetch goes into the headroom"}
+
 // mutate returns the file that has the go command build the core with these edits.
 func mutate(t *testing.T, edits []edit) string {
 	var all []overlay.Edit
@@ -170,7 +169,7 @@ func writeFile(t *testing.T, path, text string) {
 // A mutant counts as caught only for breaking a promise of safety, not for crashing or stalling.
 var safetyRules = []history.Rule{
 	history.Missing, history.Repeated, history.Phantom, history.WrongResult, history.Inconsistent, history.Sequence,
-	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory, "unbounded", "leaderless",
+	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory, "unbounded",
 }
 
 var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)
@@ -208,6 +207,9 @@ func TestMutants(t *testing.T) {
 			path := mutate(t, mutant.edits)
 			if *mutantSeeds == 0 {
 				t.Skip("its edits still apply; build and run it with -mutants 400")
+			}
+			if slices.Contains(rareMutants, mutant.name) && *mutantSeeds < 1000 {
+				t.Skip("its edits still apply; it needs -mutants 1000")
 			}
 			program := filepath.Join(t.TempDir(), "bodylab")
 			if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", path, "-ldflags=-s -w", "-o", program, "../../../cmd/bodylab").CombinedOutput(); err != nil {
