@@ -16,3 +16,6 @@ Before version 7 it still starts empty, since `78350ae1` would take those entrie
 **Cost.** The refill needs room beside the old log too, and its base starts only once the large state has arrived.
 
 **Tests.** `TestACopyOfTheCoopsFolderGivesTheSealedCopy` and `TestABlindReplicaThatStartsOverGivesItsLastBase`. For the refill, `TestABlindReplicaThatStartsOverGivesItsLogToo` was marked to fail, and `TestAMovedDiskStaysWholeWhileItIsRefilled` failed with the log alone kept.
+
+**Moved and upgraded at once.** Another tester moved a folder of `78350ae1` to a Body that had reached version 7. The disk's own outline was of version 6, so it did not say that it had a copy, and the refill's base replaced that before its program had come.
+It now says so by the leader's version. `TestADiskThatWasMovedAtVersion6SaysThatItHasACopyOnceTheVersionHasRisen` failed before.

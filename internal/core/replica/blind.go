@@ -78,15 +78,17 @@ func (r *Replica) TakeBlind(replicaID uint64) { r.take(replicaID, blindAndEmpty)
 const keptLogSince version.Number = 7
 
 // inheritCopy notes whether the disk has a sealed copy that can stay for SalvageSealed when the replica starts over, and its keys.
-// Raft never sees its log again. No log has an entry 1, so a base comes before any other entry, and that resets it.
-func (r *Replica) inheritCopy() {
+// It reports whether the log may stay too. Raft never sees that again. No log has an entry 1, so a base comes before any other entry, and that resets it.
+func (r *Replica) inheritCopy() (keepsLog bool) {
 	if !r.Blind() || r.meta.standing == Damaged {
-		return
+		return false
 	}
 	v, err := readVault(r.Storage.State, &meta{blindness: blindWithBase, area: r.meta.area}, nil)
-	if err == nil && v.outline.Version >= keptLogSince {
-		r.vault.inherited, r.vault.envelopes = true, v.envelopes
+	if err != nil {
+		return false
 	}
+	r.vault.inherited, r.vault.envelopes = true, v.envelopes
+	return v.outline.Version >= keptLogSince
 }
 
 // SavedView is the view of the replica's own data: its ledger's, or a blind one's outline. It may be nil.
@@ -260,7 +262,8 @@ func (r *Replica) skipApplies() {
 // appendStock follows a blind replica's answer to an append with what the leader needs in order to tell when a base is due.
 func (r *Replica) appendStock(dst []byte) []byte {
 	base := &r.vault.base
-	if dst = wire.AppendUints(dst, base.Index, base.audience, uint64(r.log.bytesAfter(base.Index))); r.vault.inherited {
+	dst = wire.AppendUints(dst, base.Index, base.audience, uint64(r.log.bytesAfter(base.Index)))
+	if v := &r.vault; v.inherited && v.outline != nil && v.outline.Version >= keptLogSince {
 		return wire.AppendBool(dst, true)
 	}
 	return dst

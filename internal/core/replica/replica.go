@@ -307,16 +307,14 @@ func (r *Replica) Take(replicaID uint64) { r.take(replicaID, sighted) }
 
 func (r *Replica) take(replicaID uint64, blindness blindness) {
 	r.halt()
-	if blindness == blindAndEmpty {
-		r.inheritCopy()
-	}
+	keepsLog := blindness == blindAndEmpty && r.inheritCopy()
 	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
 	r.meta.blindness = blindness
 	r.synced, r.savedTerm, r.checkpoint, r.unloaded, r.copied = 0, 0, Position{}, Position{}, false
 	r.handing, r.handedBack = false, false
 	r.log.reset(Position{})
-	r.write(disk.Batch{Reset: !r.vault.inherited}, nil)
+	r.write(disk.Batch{Reset: !keepsLog}, nil)
 }
 
 // halt stops all work that is under way, and makes its callbacks do nothing.

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -242,5 +243,21 @@ func TestANewReaderOpensACopyThatGetsNoEntries(t *testing.T) {
 			defer copied.Close()
 			testkit.Must(t, unsealWith(copied, heir))
 		})
+	}
+}
+
+// See journal/bugs/moved-disk-gives-no-sealed-copy.md.
+func TestADiskThatWasMovedAtVersion6SaysThatItHasACopyOnceTheVersionHasRisen(t *testing.T) {
+	for _, number := range []version.Number{keptLogSince - 1, keptLogSince} {
+		c := newTrioAt(t, keptLogSince-1)
+		c.at(coop).TakeBlind(coop)
+		c.run(between(0, 0))
+		c.at(coop).Start()
+		c.at(laptop).Ledger().View.Version = number
+		c.elect(laptop, between(server, laptop))
+		c.run(func(_, _ uint64, message []byte) bool { return message[0] != kindBasePart })
+		if stock := c.at(laptop).sealing.stock; !stock.told || stock.inherited != (number == keptLogSince) {
+			t.Errorf("at version %d, the leader has heard %+v", number, stock)
+		}
 	}
 }
