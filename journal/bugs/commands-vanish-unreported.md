@@ -16,6 +16,6 @@ A *command* is the message of an `mqtt_out` with an `expiry`. Nothing changes fo
 **Why half of `errors`.** A component that fills that stream is paused, but the broker cannot be. Past that point its reports are only counted in `status`, as before.
 
 **What stays unknown.** The broker cannot tell a lock from a logger that subscribes to everything, so a command that only the logger hears counts as heard.
-A subscriber at QoS 0 confirms nothing and the broker keeps no copy, so the report of its broken connection names it, and quotes no value.
+A subscriber at QoS 0 confirms nothing and the broker keeps no copy, so the report of its broken connection names it, and quotes no value. Nor does that of a command at QoS 0 which is too large for its client.
 
 **Tests.** `TestEachOfSeveralExpiredCommandsIsQuoted` was marked to fail. `TestACommandThatNobodyHearsIsReported`, `TestACommandThatEndsWithACleanSessionIsReported`, `TestAFloodOfExpiredCommandsIsQuotedInFewReportsThatAreAllKept` and `TestReportsThatQuoteValuesAreKeptHoweverManyCameBefore` are new.

@@ -16,4 +16,7 @@ MQTT.js sends one, finishes its exchange, and only then sends the next. So the r
 
 **Cost.** Deliveries no longer date the repeats of a client that has published nothing new above QoS 0 since it connected or an election. If its next message must be repeated, that can expire, with a report.
 
-**Test.** `TestAReplyAmidAClientsRepeatsDoesNotRenewTheRest` failed in both ways, and the four seeds now pass.
+**A new message ahead of the repeats.** An independent tester (a model) then had a client of its own publish something new first, and its old repeat acted. So a repeat also counts from the date that its session had as the connection began, unless it has the last new message's identifier.
+The leader keeps that in memory. A client that holds a repeat back behind a new message and its proof, and then through an election or a whole connection, still gets it taken for newer. Without an election, that looks exactly like a repeat of a message which that connection lost. No library that we know does so.
+
+**Test.** `TestAReplyAmidAClientsRepeatsDoesNotRenewTheRest` failed in its first two ways, and the four seeds now pass.

@@ -335,8 +335,7 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 	case brokerlink.Receive:
 		b.takeReceipt(s, e.Packet)
 	case brokerlink.Skip:
-		b.drop(s, "for it, because the client accepts no packet that large")
-		b.complete(s, e.Packet)
+		b.skip(s, e.Packet)
 	case brokerlink.Lapsed:
 		return b.takeLapse(s, e)
 	case brokerlink.Complete:

@@ -54,7 +54,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	}
 	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s
 	s.unwritten, s.unsure, s.duplicate, s.movedAt, s.resubscribeBy = 0, 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
-	s.debt, s.latest, s.pastRepeats = debt{}, sending{}, false
+	s.debt, s.latest, s.pastRepeats, s.opening = debt{}, sending{}, false, new(s.backstop.at)
 	s.oweAll()
 	b.noteWill(s)
 	b.greetNewcomer(s)

@@ -86,6 +86,7 @@ func TestACommandThatExpiresOnItsWayToItsHostIsReported(t *testing.T) {
 
 func TestACommandThatExpiresAsItIsSentAgainFreesItsIdentifier(t *testing.T) {
 	r := newRig(t)
+	r.facts.View.Version = brokerlink.RecallsSince - 1 // No later one sends a command at QoS 2.
 	first := r.hosts[1].client(lasting("lock"), filter{Text: "door", QoS: 2})
 	r.command(2)
 	r.settle()
@@ -98,7 +99,7 @@ func TestACommandThatExpiresAsItIsSentAgainFreesItsIdentifier(t *testing.T) {
 	if r.settle(); len(lock.orders) != 2 || lock.orders[1].Kind != brokerlink.PubRel {
 		t.Fatalf("the lock got %v", lock.orders)
 	}
-	r.expectReports(lapsedCommand)
+	r.expectReports(strings.Replace(lapsedCommand, ` the last "unlock" to "door",`, "", 1))
 }
 
 func TestOnlyABatchWithDeadlinesWaitsForTheLeadersTime(t *testing.T) {

@@ -81,6 +81,19 @@ func (b *Broker) advance(s *session) bool {
 	return true
 }
 
+// goesOnce reports whether an item is a command at QoS 2. Most clients act on such a message only at its release, which may come
+// after any wait. So it is sent at QoS 1, and never again. See journal/bugs/release-carries-out-expired-command.md.
+func (b *Broker) goesOnce(it *item) bool {
+	return it.commanded && it.qos == 2 && b.facts.View.Version >= brokerlink.RecallsSince
+}
+
+func (b *Broker) qosOnWire(it *item) byte {
+	if b.goesOnce(it) {
+		return 1
+	}
+	return it.qos
+}
+
 // replyTo has the event with which a client takes a delivery at each QoS.
 var replyTo = [...]brokerlink.EventKind{1: brokerlink.Complete, 2: brokerlink.Receive}
 
@@ -93,7 +106,7 @@ func (b *Broker) send(s *session, it *item) {
 	var packet uint16
 	if it.qos > 0 {
 		packet = s.launch(it)
-		b.expectReply(s, replyTo[it.qos], packet)
+		b.expectReply(s, replyTo[b.qosOnWire(it)], packet)
 		b.touch(s)
 	}
 	b.deliver(s, it, packet, false)
@@ -119,6 +132,8 @@ func (b *Broker) resend(s *session) {
 func (b *Broker) repeat(s *session, position int, it *item) bool {
 	next := done
 	switch {
+	case b.goesOnce(it):
+		b.dropItem(s, it, commandInDoubt, "its connection ended before it had confirmed them, and QoS 2 allows no repeat; it may have got them")
 	case it.commanded && b.expired(it):
 		if b.dropItem(s, it, commandInDoubt, "they passed their mqtt_out's expiry unconfirmed; it may have got them"); it.qos == 2 {
 			b.reply(s, brokerlink.PubRel, s.packetAt(position)) // It may be holding the identifier.
@@ -136,7 +151,7 @@ func (b *Broker) repeat(s *session, position int, it *item) bool {
 func (b *Broker) deliver(s *session, it *item, packet uint16, again bool) {
 	order := brokerlink.Order{
 		Kind: brokerlink.Deliver, Conn: s.Fence.Conn, Packet: packet, Again: again,
-		QoS: it.qos, Retain: it.retain, Identifiers: it.identifiers,
+		QoS: b.qosOnWire(it), Retain: it.retain, Identifiers: it.identifiers,
 	}
 	if it.expires != (view.Noted{}) {
 		order.Lifetime = brokerlink.Lifetime(b.until(it.expires))
@@ -165,6 +180,16 @@ func (b *Broker) takeReceipt(s *session, packet uint16) {
 	b.touch(s)
 	b.reply(s, brokerlink.PubRel, packet)
 	b.wakeIfOwed(s)
+}
+
+// skip ends a delivery that is too large for its client. The broker no longer has one at QoS 0.
+func (b *Broker) skip(s *session, packet uint16) {
+	var it item
+	if position, found := s.positionOf(packet); found && packet != 0 {
+		it = s.flight.all()[position]
+	}
+	b.dropItem(s, &it, commandDropped, "the client accepts no packet that large")
+	b.complete(s, packet)
 }
 
 // complete ends the delivery that has a packet identifier.

@@ -76,3 +76,28 @@ func TestAFloodOfExpiredCommandsIsQuotedInFewReportsThatAreAllKept(t *testing.T)
 		}
 	}
 }
+
+// See journal/bugs/release-carries-out-expired-command.md.
+func TestACommandAtQoS2NeedsNoReleaseAndNeverComesTwice(t *testing.T) {
+	r := newRig(t)
+	lock := r.client(lasting("lock"), filter{Text: "door", QoS: 2})
+	r.command(2)
+	if sent := lock.delivered(); len(sent) != 1 || sent[0].QoS != 1 {
+		t.Fatalf("the lock is sent %+v", sent)
+	}
+	lock.close()
+	r.client(lasting("lock")).expect()
+	r.wait(time.Second)
+	r.expectReports(`client "lock": dropped 1 message for it, the last "unlock" to "door", because its connection ended before it had confirmed them, ` +
+		"and QoS 2 allows no repeat; it may have got them")
+}
+
+func TestACommandThatIsTooLargeForItsClientIsQuoted(t *testing.T) {
+	r := newRig(t)
+	lock := r.client(lasting("lock"), filter{Text: "door", QoS: 1})
+	r.command(1)
+	lock.send(brokerlink.Skip, lock.delivered()[0].Packet, nil)
+	r.settle()
+	r.wait(time.Second)
+	r.expectReports(`client "lock": dropped 1 message for it, the last "unlock" to "door", because the client accepts no packet that large`)
+}

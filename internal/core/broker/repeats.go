@@ -88,6 +88,10 @@ func (b *Broker) ageOnEntry(s *session, packet uint16) time.Duration {
 	s.probe = probe{}
 	if s.latest.packet == packet { // The client took that identifier then, so it has no older message under it.
 		from = s.latest.at
+	} else if s.opening != nil { // It may be from an earlier connection, whatever has come ahead of it on this one.
+		bound := s.backstop
+		b.cover(&bound, *s.opening)
+		from = bound.at
 	}
 	b.touch(s) // The mark is used up.
 	b.noteUnanswered(s, from)

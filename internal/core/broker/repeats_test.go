@@ -236,6 +236,8 @@ func TestOnlyAReplyToALaterPacketMovesTheDateOfRepeats(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
+			r.hosts[0].phone().quit(0) // A repeat may be from before its connection, so that time needs a bound too.
+			r.settle()
 			phone := r.hosts[0].phone().subscribe(filter{Text: "state", QoS: 1})
 			phone.command(1, "unlock")
 			r.wait(30 * time.Second)
@@ -415,6 +417,7 @@ func TestAReplyAmidAClientsRepeatsDoesNotRenewTheRest(t *testing.T) {
 			phone.send(brokerlink.Duplicate, 999, nil)
 			phone.confirm()
 		},
+		"the release of a new message": func(_ *rig, phone *conn) { phone.confirm() },
 		"the acknowledgement of a delivery": func(r *rig, phone *conn) {
 			r.client(hello{Client: "clock"}).publish(message{Topic: "time", QoS: 1}, "noon")
 			phone.expect("time=noon q1")

@@ -117,6 +117,8 @@ type session struct {
 	latest sending
 	// pastRepeats is set if no repeat has followed that.
 	pastRepeats bool
+	// opening is its backstop as the connection began, unless that was under an earlier leader.
+	opening *view.Noted
 	// oldReceipts are those of the Body that this one was recovered from.
 	oldReceipts []receipt
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.

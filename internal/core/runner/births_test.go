@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/births.md.
@@ -107,6 +108,19 @@ func TestAHoldUpOfUnderASecondAgesTheLaterTurnsOfASpacing(t *testing.T) {
 	o.without()
 	o.live(o.now + int64(time.Minute))
 	o.bornAt(start, 0, 12, 24)
+}
+
+// See journal/bugs/loop-renews-old-command.md.
+func TestALoopsDelayKeepsACommandOld(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the actions were born at [-100 1 2]") {
+		return
+	}
+	o := newOwner(t, fromPhone+`merge "it" { from = [phone, again] }; filter "more" {; from = it; when = value < 3;};
+		map "next" {; from = more; to = value + 1;}; delay "again" {; from = next; type = int; for = "1s";}`+actOnIt)
+	start := o.now
+	o.publish("1", 100*time.Second)
+	o.live(o.now + int64(time.Minute))
+	o.bornAt(start, -100, -99, -98)
 }
 
 func TestAHistoryDatesAMessageByItsEntryAndThePlannedWaits(t *testing.T) {

@@ -5,7 +5,7 @@
 // Only these are excused:
 //
 //   - A wait before the first sending reaches a host. If only repeats arrive, the command counts from when it left its phone.
-//   - Whatever follows once the lock's machine has the command, such as a wait for a slow reader.
+//   - Whatever follows once the lock's machine has the command, and at QoS 2 its release, such as a wait for a slow reader.
 //   - A packet that has left: one that is on its way, or that a host which was then paused cannot recall.
 //
 // At QoS 0, the report of a lost connection cannot quote what was on it, and need only name the lock.
@@ -67,10 +67,26 @@ type lockRecord struct {
 	role
 	subscribed bool
 	arrivals   []arrival
-	acted      map[string]time.Duration
-	quoted     map[string]bool
+	// held has, by identifier, the messages at QoS 2 that have yet to be released.
+	held   map[uint16]string
+	acted  map[string]time.Duration
+	quoted map[string]bool
 	// breaks are the times of the reports that it may have missed messages.
 	breaks []time.Duration
+}
+
+// completedBy returns the message that a packet lets the lock act on, if any. At QoS 2, most clients wait for its release.
+func (l *lockRecord) completedBy(pk *packet) (label string) {
+	switch {
+	case pk.kind() == pubrel:
+		label = l.held[pk.id]
+		delete(l.held, pk.id)
+	case pk.qos() == 2:
+		l.held[pk.id] = pk.label
+	default:
+		label = pk.label
+	}
+	return label
 }
 
 type pause struct {
@@ -91,7 +107,7 @@ type judge struct {
 func newJudge(locks []role) *judge {
 	j := &judge{began: map[string]time.Duration{}, acknowledged: map[string]bool{}}
 	for _, r := range locks {
-		j.locks = append(j.locks, &lockRecord{role: r, acted: map[string]time.Duration{}, quoted: map[string]bool{}})
+		j.locks = append(j.locks, &lockRecord{role: r, held: map[uint16]string{}, acted: map[string]time.Duration{}, quoted: map[string]bool{}})
 	}
 	return j
 }
@@ -136,7 +152,7 @@ func (j *judge) takeReport(report string, at time.Duration) bool {
 // wasPaused reports whether a late message can have left before a pause of its host that lasted until it arrived.
 func (j *judge) wasPaused(a arrival, due time.Duration) bool {
 	return slices.ContainsFunc(j.pauses, func(p pause) bool {
-		return p.host == a.host && sendingTime(a.label) < p.from && p.from < due && a.after < p.until+onItsWay
+		return p.host == a.host && j.began[a.label] < p.from && p.from < due && a.after < p.until+onItsWay
 	})
 }
 

@@ -193,8 +193,10 @@ func (p *passage) passDown(client net.Conn) {
 			p.looks = p.looks[1:]
 		}
 		p.judge.note(func() {
-			if lock := p.judge.lock(p.name); lock != nil && pk.label != "" {
-				lock.arrivals = append(lock.arrivals, arrival{pk.label, p.host, p.looks[0].at})
+			if lock := p.judge.lock(p.name); lock != nil && (pk.kind() == publish || pk.kind() == pubrel) {
+				if label := lock.completedBy(pk); label != "" {
+					lock.arrivals = append(lock.arrivals, arrival{label, p.host, p.looks[0].at})
+				}
 			} else if lock != nil && pk.kind() == suback {
 				lock.subscribed = true
 			} else if label, found := p.asked.Load(pk.id); found && pk.isAcceptance() {
@@ -242,9 +244,10 @@ type packet struct {
 }
 
 // These are types of packet.
-const publish, puback, pubrec, suback = 3, 4, 5, 9
+const publish, puback, pubrec, pubrel, suback = 3, 4, 5, 6, 9
 
 func (pk *packet) kind() byte     { return pk.bytes[0] >> 4 }
+func (pk *packet) qos() byte      { return pk.bytes[0] >> 1 & 3 }
 func (pk *packet) isRepeat() bool { return pk.bytes[0]&8 != 0 }
 
 func (pk *packet) isAcceptance() bool {
@@ -271,7 +274,7 @@ func readPacket(in *bufio.Reader) (*packet, error) {
 	case publish:
 		rest := pk.body[2+binary.BigEndian.Uint16(pk.body):]
 		pk.id, pk.label = binary.BigEndian.Uint16(rest), string(labels.Find(rest))
-	case puback, pubrec:
+	case puback, pubrec, pubrel:
 		pk.id = binary.BigEndian.Uint16(pk.body)
 	}
 	return pk, nil
