@@ -30,5 +30,6 @@ One case could still double a message: the broker restarts and forgets them just
 
 ## Still open
 
-The gap stays at other brokers, with `qos = 0`, and where `$SYS` is hidden, so the deploy still asks. MQTT promises neither of the two facts, and [no input could do better](../mqtt-no-overlaps.md#where-the-gap-is-a-limit) at some brokers, but one could at others.
+The gap stays at other brokers, with `qos = 0`, and where `$SYS` is hidden, so the deploy still asks. MQTT promises neither of the two facts.
+We had called it [a limit](../mqtt-no-overlaps.md#where-the-gap-is-a-limit) at some brokers. An independent tester (a model) showed that it is none: keep the old session, add a second for the new filter, and ignore there what the old one matches. That gives up the order between the two, and costs a session for each such edit. It has not been built.
 `TestAnEditBetweenOverlappingTopicsMissesNothingAtAnotherBroker` is marked to fail.
