@@ -12,7 +12,7 @@ An independent tester (a model) judged five commits to have eased a check, and a
 | `ce9f0225` | The smoke was not expected early at a custom kind. | Restored. A program notes which custom kinds have no timers. |
 | `93bb8eb6` | An acknowledgement could wait three ticks, not two. | Restored. A tick comes when the waves count as over. |
 | `e7d1eeeb` | A rest could last 749 ms of 750, and the test made it the second rest. | The 750 ms are restored, by rounding. A further test pins the first rest, for the reason below. |
-| `51c7c90c` | Once any pause had ended, every late timer of that epoch could see either time. | Only a timer whose block can have waited for that pause may. The manual's "by its block's return" requires that much. |
+| `51c7c90c` | Once any pause had ended, every late timer of that epoch could see either time. | Only one whose block can have waited for that pause may, or had yet to run when it ended. The manual's "by its block's return" requires both: without the second, seed 11703103 of `paused-source` failed, whose block's host started late. |
 | `72b6688f` | The judge dated a spaced value by when its timer was due. | Kept. It replaced the run's word by the judge's own figure, and the place of the return is checked apart. |
 
 ## A first rest
@@ -51,4 +51,6 @@ We traced each. None of them needed a change of the product.
 | `order` 11403947 | With nothing stuck, a join that says `"wait"` took the oldest value that was next on a connection. An older one was behind a timer's value that had gone ahead. |
 | `paused-source` 1926 | A timer that has returned must still go before a waiting value that is ahead. |
 | `paused-source` 1974 | Two values of one chain saw different times, and the witness told only the last. |
+| `paused-source` 11601501 | A call that is made apart was chosen during a pause, and the witness told what was paused as it ended. |
+| `order` 11608035 | A pause ended just after the time of the entry that had the timer's step. |
 | `paused-source` 4791 | A late value saw a time at which the timer was due, which so had to go first. |

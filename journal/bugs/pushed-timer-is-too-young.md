@@ -8,4 +8,4 @@
 
 **Fix.** It goes by the first timer's birth, as it already did behind one that has the place of its return.
 
-**Test.** The seed failed before, and passes on that commit with the fix. We have not scripted it, and later commits draw other faults for it.
+**Test.** `TestTimersKeepTheirAgesBeforeAValueThatWentAhead` failed before, and so did the seed. Seed 11705837 of `order` then showed that the first fix missed a place which the block had moved.

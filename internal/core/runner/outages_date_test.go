@@ -35,3 +35,25 @@ func TestATimerThatTheDateLeavesOverdueIsAwaitedOnAnotherHost(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/pushed-timer-is-too-young.md.
+func TestTimersKeepTheirAgesBeforeAValueThatWentAhead(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; input "bell" { type = int }; delay "lead" {; from = door; for = "8s";};
+		delay "it" {; from = [lead, bell]; for = "10s";}; map "less" {; from = it; to = -value;}; output "out" { from = [it, less] }`+actOnIt)
+	o.lasting = true
+	start := o.now
+	for _, second := range []time.Duration{0, 2} {
+		o.live(start + int64(second*time.Second))
+		o.tellLater("bell", "1")
+	}
+	o.live(start + int64(7*time.Second))
+	o.tellLater("door", "2")
+	door, it := o.positions([]string{"door"})[0], o.positions([]string{"it"})[0]
+	o.pause(door, it)
+	o.tellLater("door", "3")
+	o.live(start + int64(20*time.Second))
+	o.pause(door)
+	o.live(o.now + int64(time.Second))
+	o.bornAt(start, 10, 12)
+}

@@ -163,7 +163,7 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	now := max(origin.Now, last.Now, u.clock)
 	ended, late := origin.Noted(u.runner.Plan.Epoch), t.lateness()
 	// The last call may have had the place of its return, or that of the next value. Only its birth then tells its own time.
-	if r := u.runner; wasPassed(last) || last.IsAhead() && last.Compare(next) == 0 {
+	if r := u.runner; wasPassed(last) || last.IsAhead() && next.IsAhead() && last.Due().Time == next.Due().Time {
 		ended = view.Noted{At: max(t.order, r.Clock.Corrected(last.Birth.At, last.Birth.Epoch)), Epoch: r.Plan.Epoch}
 	}
 	origin = u.placeBehind(t, u.placeAhead(t, origin, last, next)).Dated(&u.runner.Clock)

@@ -67,7 +67,10 @@ func (j *Judge) returnedAt(c int, at int64) bool {
 // goesBefore reports whether a timer has returned, but must go before a waiting value that is ahead as if it were due at an earlier time.
 func (j *Judge) goesBefore(timer *call, at int64) bool {
 	isIt := func(in *inlet) bool {
-		return len(in.waiting) > 0 && in.waiting[0].from != nil && in.waiting[0].from.ahead != nil && in.waiting[0].at(j.clock).Time == at
+		if len(in.waiting) == 0 || in.waiting[0].from == nil || in.waiting[0].from.ahead == nil {
+			return false
+		}
+		return in.waiting[0].at(j.clock).Time == at || j.log.Corrected(in.waiting[0].from.ahead.follows) == at // Its own timer may have done so too.
 	}
 	for back := range j.Returns {
 		if back.At > at && back.At <= timer.present+leeway && j.returnedAt(timer.component, back.At) {

@@ -142,10 +142,11 @@ func (j *Judge) latestAtMost(c int, due int64) int64 {
 	return j.latestAtFirstStep
 }
 
-// hasReturned reports whether a pause has ended since the plan, for which a component's timers may have waited.
+// hasReturned reports whether a pause has ended since the plan, for which a component's timers may have waited, or before that had begun to run.
 func (j *Judge) hasReturned(c int) bool {
 	for back := range j.Returns {
-		if back.At <= j.log.Time+leeway && j.returnedAt(c, back.At) {
+		hadRun := slices.ContainsFunc(j.parts[c].calls, func(made *call) bool { return made.epoch == j.runners && made.present < back.At })
+		if back.Epoch == j.runners && back.At <= j.log.Time+leeway && (!hadRun || j.returnedAt(c, back.At)) {
 			return true
 		}
 	}
