@@ -77,6 +77,9 @@ func (c *Check) guard(v *view.View) bool {
 	if (!known || r.Last().Before(voteGuard)) && c.roll.gainsByNewTerm(v, r.ReplicaID()) && c.outOfPatience(v) {
 		c.roll.nameTerm(r.Term())
 		c.member.Env.Log("asking the holders for a new term, since this machine has rebooted and cannot hear from all of them", "term", c.roll.newTerm)
+	}
+	// The home may pay a blind holder's term no heed, and could then never lead it again. So that one enters it only once the second round can count.
+	if !r.Blind() || enough(v, r.ReplicaID(), c.roll.second.has) {
 		r.RaiseTerm(c.roll.newTerm)
 	}
 	if known && (!r.Started() || voteGuard.Before(r.VoteGuard())) {

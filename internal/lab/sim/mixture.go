@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
 // mixtureStory draws together the features that other stories have one at a time, since many bugs need two.
@@ -44,9 +46,11 @@ func (w *world) playMixture() {
 		for range w.random.IntN(3) {
 			w.join(pick(&w.timeline, []string{"display"}, []string{"sensor"}), func() {})
 		}
-		w.settle()
-		w.takeBackups()
+	} else {
+		w.offerEverywhere()
 	}
+	w.settle()
+	w.takeBackups()
 	x := &mixture{fan: w.spreadFan(), edits: !w.oneIn(3), cramps: w.oneIn(2), returns: !w.oneIn(3), remote: w.secrets != nil}
 	w.trace("the run", "has edits", x.edits, "cramps", x.cramps, "returns", x.returns, "remote", x.remote)
 	if x.remote && w.oneIn(4) {
@@ -60,6 +64,17 @@ func (w *world) playMixture() {
 	}
 	w.unload()
 	x.finish()
+}
+
+// offerEverywhere lets any member retire with no heir.
+func (w *world) offerEverywhere() {
+	offers := slices.Concat([]string{view.Storage, "display", "sensor"}, workload.CustomCapabilities)
+	for _, m := range w.members() {
+		m.offers = offers
+		w.checker.Offers(m.name, offers...)
+		w.chores++
+		w.command(record.Command{Update: &record.Update{Name: m.name, Offers: &offers}}, func(record.Result) { w.chores-- })
+	}
 }
 
 // round piles values up, and lets the features meet that backlog in any order.
@@ -222,12 +237,6 @@ func (x *mixture) replaceByRemote(old *machine) {
 		old.battery = true
 		x.kill(old)()
 		return
-	}
-	for _, m := range without(x.members(), old, remote) {
-		m.offers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.offers, old.offers))))
-		x.checker.Offers(m.name, m.offers...)
-		x.chores++
-		x.command(record.Command{Update: &record.Update{Name: m.name, Offers: &m.offers}}, func(record.Result) { x.chores-- })
 	}
 	old.retiring = true
 	x.review()
