@@ -8,18 +8,23 @@ import (
 	"github.com/hearthnet/bodyline/api"
 )
 
-// shownDiscards has, by component, each sort of thing that the owner has been told a deploy would discard.
+// shownDiscards has, by component, what the owner has been told that a deploy would discard.
 type shownDiscards map[string][]string
 
-// amount matches what differs between two accounts of the same thing: a count, or what a state holds.
-var amount = regexp.MustCompile(`(?s)^its (saved )?state.*|^\d+ KiB of saved state|\b\d+\b`)
+// These match what differs between two accounts of one thing: how a state is described, and also any count.
+var (
+	stateText    = regexp.MustCompile(`(?s)^its (saved )?state.*|^\d+ KiB of saved state`)
+	stateOrCount = regexp.MustCompile(stateText.String() + `|\b\d+\b`)
+)
 
-// lacks returns the changes with something that has not been shown.
-func (s shownDiscards) lacks(deployment *api.Deployment) *api.Deployment {
+// lacks returns the changes with something that has not been shown, apart from what a pattern matches.
+func (s shownDiscards) lacks(deployment *api.Deployment, apart *regexp.Regexp) *api.Deployment {
 	news := new(api.Deployment)
 	for _, change := range deployment.Changes {
 		if slices.ContainsFunc(change.Discards, func(what string) bool {
-			return !slices.Contains(s[change.Component], amount.ReplaceAllString(what, ""))
+			return !slices.ContainsFunc(s[change.Component], func(shown string) bool {
+				return apart.ReplaceAllString(shown, "") == apart.ReplaceAllString(what, "")
+			})
 		}) {
 			news.Changes = append(news.Changes, change)
 		}
@@ -27,13 +32,11 @@ func (s shownDiscards) lacks(deployment *api.Deployment) *api.Deployment {
 	return news
 }
 
-// add notes what a dry run shows, and returns what was lacking.
+// add notes and returns the changes of a dry run that have a new sort of thing.
 func (s shownDiscards) add(preview *api.Deployment) *api.Deployment {
-	news := s.lacks(preview)
+	news := s.lacks(preview, stateOrCount)
 	for _, change := range news.Changes {
-		for _, what := range change.Discards {
-			s[change.Component] = append(s[change.Component], amount.ReplaceAllString(what, ""))
-		}
+		s[change.Component] = append(s[change.Component], change.Discards...)
 	}
 	return news
 }

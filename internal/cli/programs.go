@@ -203,7 +203,7 @@ func (a *app) deployTo(ctx context.Context, c deployer, request api.DeployReques
 		if preview, err = attempt(true); err != nil {
 			return err
 		}
-		if len(seen.lacks(preview).Changes) > 0 && !a.json {
+		if len(seen.lacks(preview, stateOrCount).Changes) > 0 && !a.json {
 			if err := show(); err != nil {
 				return err
 			}
@@ -222,7 +222,7 @@ func (a *app) deployTo(ctx context.Context, c deployer, request api.DeployReques
 		return withDiscardHint(err)
 	}
 	return a.print(deployment, func(p *page) {
-		showDeployment(p, seen.lacks(deployment))
+		showDeployment(p, seen.lacks(deployment, stateText))
 		p.line("Deployed %s.", request.Filename)
 	})
 }

@@ -61,3 +61,16 @@ func TestAnAnswerConfirmsOnlyWhatItsQuestionShowed(t *testing.T) {
 		}
 	}
 }
+
+func TestADeployTellsOfACountThatHasGrownSinceItsQuestion(t *testing.T) {
+	discarding := func(what ...string) *api.Deployment {
+		return &api.Deployment{Changes: []record.Change{{Component: "total", Discards: what}}}
+	}
+	seen := shownDiscards{}
+	seen.add(discarding("its state, 4", "2 values queued from old"))
+	for count, want := range map[int]int{2: 0, 1000: 1} {
+		if news := seen.lacks(discarding("its saved state", fmt.Sprint(count, " values queued from old")), stateText); len(news.Changes) != want {
+			t.Errorf("of %d values it tells %v", count, news.Changes)
+		}
+	}
+}

@@ -20,6 +20,7 @@ are regrouped as they are read, as widened ones are. They keep each variable tha
 
 **What stays.** The deploy still asks if the added variables take over 64 KiB, or if the block stops reading variables altogether. The pairer then goes, and no stream is left to hold what it has emitted.
 Its values cannot go back to their sources' streams, where other readers have passed them. So a fix needs a stream that outlives its program.
+Any edit of a block's expressions [now asks](edit-overtakes-waiting-values.md) while values wait for it, so the question is no longer needless. What is left of this bug is that to confirm it discards those values, where otherwise they meet the new block.
 
 **What failed.** In `2a706809` a block kept its pairer, with no variables, if the running program had one. The marked test then passed, as did the runner's other tests of edits.
 But one text now gave different programs, depending on what had run before. On a real host, a rollback made a third version instead of restoring the first. The empty pairer stayed for good, even after its block had become an `output`, and the deploy asked for a `migrate` of its state.
