@@ -48,6 +48,19 @@ func (b *Tab) TouchTwice(selector string, steps ...func()) {
 	b.stroke(time.Since(first)-150*time.Millisecond, middle)
 }
 
+// TouchAndCorrect taps an element at a share of its width, and 150 ms later, by the events' own times, drags from there to another.
+func (b *Tab) TouchAndCorrect(selector string, from, to float64) {
+	b.T.Helper()
+	box := b.reveal(selector)
+	at := func(share float64) input.TouchPoint {
+		return input.TouchPoint{X: box.X + share*box.Width, Y: box.Y + box.Height/2}
+	}
+	first := time.Now()
+	b.stroke(0, at(from))
+	time.Sleep(150 * time.Millisecond)
+	b.stroke(time.Since(first)-150*time.Millisecond, at(from), at((from+to)/2), at(to))
+}
+
 // ScrollFrom puts a finger on an element, at a share of its width, and moves it straight up.
 func (b *Tab) ScrollFrom(selector string, share float64) {
 	b.T.Helper()

@@ -150,3 +150,12 @@ func TestATapOnAWarningSetsNothingBehindIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuickCorrectionIsMeant(t *testing.T) {
+	onEachDevice(t, controls, func(t *testing.T, b *Tab, dir string) {
+		b.Open(HomeLink(t, dir, "--for", "mum"))
+		b.Sees(InTile("target", ".big"), "20.5")
+		b.TouchAndCorrect(InTile("target", "input"), 0.5, 0.99)
+		ComesToStand(t, dir, "target", "25")
+	})
+}

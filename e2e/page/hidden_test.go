@@ -122,3 +122,14 @@ func TestATabForgetsItsTilesWhenSomebodyElseSignsIn(t *testing.T) {
 		b.Await("document.querySelector('[data-tile=lamp]') && !document.querySelector('[data-tile=weight]')")
 	})
 }
+
+func TestAScreenGetsNoHiddenValueByWayOfTheBroker(t *testing.T) {
+	onEachDevice(t, lines(`variable "code" { start = "" }; tile "code" { seen_by = ["mum"] }; mqtt_out "to_lock" {; from = code; topic = "lock/code";}
+mqtt_in "news" {; topic = "lock/#"; payload = string;}; display "lock" { from = news }
+mqtt_in "bell" {; topic = "bell"; payload = string;}; display "door" { from = bell }`), func(t *testing.T, b *Tab, dir string) {
+		openDoorScreen(t, b, dir)
+		if held := b.Eval("[...document.querySelectorAll('[data-display]')].map((e) => e.dataset.display)"); held != "door" {
+			t.Errorf("a screen that is not mum's has %s", held)
+		}
+	})
+}

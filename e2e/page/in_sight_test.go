@@ -215,7 +215,7 @@ func TestLossesCountsWhatADisplayDroppedUnshown(t *testing.T) {
 		Expect(t, 0, "saved", Numbers(1, 30), "send", "bell", "--dir", dir)
 		openDoorScreen(t, b, dir)
 		awaitShown(t, dir, "door", 30)
-		Expect(t, 0, "its keep dropped 10 values that no screen had shown", "", "losses", "--dir", dir)
+		Expect(t, 0, "its keep dropped 10 values that no screen had confirmed", "", "losses", "--dir", dir)
 		Succeed(t, "health", "--dir", dir)
 		Succeed(t, "dismiss", "--dir", dir)
 		Expect(t, 0, "Nothing is lost", "", "losses", "--dir", dir)
@@ -224,9 +224,9 @@ func TestLossesCountsWhatADisplayDroppedUnshown(t *testing.T) {
 
 func TestACardCountsTheWaitingValuesThatItHasNoRoomToList(t *testing.T) {
 	onEachDevice(t, lines(`input "bell" { type = int }; display "door" {; from = bell; keep = 100;}`), func(t *testing.T, b *Tab, dir string) {
-		Expect(t, 0, "saved", Numbers(1, 60), "send", "bell", "--dir", dir)
+		Expect(t, 0, "saved", Numbers(1, 150), "send", "bell", "--dir", dir)
 		openDoorScreen(t, b, dir)
-		awaitShown(t, dir, "door", 60)
-		b.Sees("[data-display=door] .caption-line", "40 earlier values not listed")
+		awaitShown(t, dir, "door", 150)
+		b.Sees("[data-display=door] .caption-line", "50 earlier values not kept · 80 earlier values not listed")
 	})
 }

@@ -278,3 +278,36 @@ func TestTheLinkOfUpShowsTheDemosDisplay(t *testing.T) {
 	b.Sees("#graph .lane", api.ScreenPrefix)
 	b.Look("up")
 }
+
+// See journal/bugs/burst-to-a-screen-is-dropped.md, also for the next.
+func TestABurstWaitsForAScreenThatComesBack(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	Redeploy(t, dir, door)
+	hall := SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "hall", "--screen"))
+	s, err := openScreen(hall)
+	Must(t, err)
+	s.expect(`"door"`)
+	Expect(t, 0, "saved", Numbers(1, 100), "send", "bell", "--dir", dir)
+	s.expect(`"seq":1,`)
+	s.close()
+	Eventually(t, "the display to leave", func() bool { return !Fetch[bodyline.Status](t, "status", "--dir", dir).Screens[0].Open })
+	s, err = openScreen(hall)
+	Must(t, err)
+	defer s.close()
+	s.expect(`"seq":1,`)
+}
+
+func TestABurstForASlowScreenDoesNotFillTheBody(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	dir, _ := Alone(t)
+	Redeploy(t, dir, lines(`input "bell" { type = string }; display "door" { from = bell }`))
+	Succeed(t, "set", "limit", "16MiB", "--dir", dir)
+	s, err := openScreen(SignedIn(t, Issue(t, dir, "watch"), HomeLink(t, dir, "--for", "hall", "--screen")))
+	Must(t, err)
+	s.expect(`"door"`)
+	s.close()
+	Expect(t, 0, "saved", strings.Repeat(`"`+strings.Repeat("x", 40_000)+`"`+"\n", 1000), "send", "bell", "--timeout", "20s", "--dir", dir)
+}

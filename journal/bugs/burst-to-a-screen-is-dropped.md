@@ -16,6 +16,9 @@
 
 A `keep` below the default is left as it is. Whoever writes `keep = 1` for a camera wants the newest picture, and not half a minute of old ones.
 
+A later tester (a model) killed a screen's host amid a burst, and 235 of 400 values went in the moment between its two sessions. A display that loses its screen now keeps its burst for 30 s more. And since that could fill a small Body, which `keep` is there to prevent, a Body that is half full drops it at once. We first did that only in a full one, which had refused inputs by then. The tests are `TestABurstWaitsForAScreenThatComesBack` and `TestABurstForASlowScreenDoesNotFillTheBody`.
+The count in `losses` can include up to 16 values that a screen drew and never confirmed.
+
 Drops are listed only once a screen has shown a later value. A reader learns of them from the gap in its numbers, as before.
 
 **Tests.** `TestAnOpenScreenShowsAllOfABurst` and `TestLossesCountsWhatADisplayDroppedUnshown` failed before. `TestADisplayKeepsABurstOnlyWhileAScreenHasItAndNotForEver` has the bound, and the simulator's story `screens` has such a display under faults.

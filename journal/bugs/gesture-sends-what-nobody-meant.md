@@ -26,3 +26,6 @@ A second independent tester (a model) broke that fix in four ways.
 We first had a slider wait for its click, which the browser withholds when a touch stops a flick. But it gives none for a true tap on a slider either.
 
 **Tests.** `TestTheSecondHalfOfADoubleTapSetsNothingThatCameUnderTheFinger`, `TestADoubleTapSendsTextThatThePageRewritesOnce`, `TestATouchThatStopsAFlickLeavesASlider` and `TestATapOnAWarningSetsNothingBehindIt`. The third marks its touch itself. The tester's script flicks a real page, and passes too.
+
+**That guard failed both ways,** as a third tester (a model) showed. It counted from the start of the first press, so a firm press with a bounce entered twice. And it swallowed a quick correction to the neighbouring choice, or a drag just after a tap on a slider.
+It now counts from the press's end. A press on another element is a repeat only if the first one's is no longer in its place, and a slider heeds only that case. `TestAQuickCorrectionIsMeant` has the slider; the other two were checked with the tester's script alone.

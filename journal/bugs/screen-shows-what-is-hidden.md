@@ -22,10 +22,11 @@ A second independent tester (a model) found these.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A child's "Why?" showed every value of a hidden block that also fed a gate. | The trace passed that block's twin, whose name is another. Screens allowed for twins, and "Why?" had its own walk that did not. | Both ask `Graph.Reveals`. |
+| A child's "Why?" showed every value of a hidden block that also fed a gate. | The trace passed that block's twin, whose name is another. Screens allowed for twins, and "Why?" had its own walk that did not. | Both ask `screen.Reveals`. |
 | A display of `errors` showed a hidden value that had failed. | No connection leads to `errors` or `troubles`. | Whatever reads either counts as reached by all that is hidden. |
 | The route behind "Why?" gave the whole program's values for a tile that only sends. | A question without a component is about all. | It is refused. |
 | That route told what waited in front of a chart, hidden or not. | A tile without traces had no causes to compare. | It goes by what the tile shows (`TestAChartBehindAHiddenTileExplainsNothing`). |
+| A display showed a hidden value that the program had published at the Body's broker, and read again. | The walk followed only connections. | It also follows topics that overlap (`TestAScreenGetsNoHiddenValueByWayOfTheBroker`). It cannot follow a value through a device or an outside broker. |
 | A tab that mum had left open kept her hidden tiles after a child signed in from another. | The page fetches its tiles again only after a deploy. | A new sign-in reloads the other tabs (`TestATabForgetsItsTilesWhenSomebodyElseSignsIn`). |
 
 **Tests.** `TestWhyShowsNoHiddenValueThroughATwin`, `TestAScreenGetsNoFailureThatCouldQuoteWhatIsHiddenFromIt` and `TestATileThatOnlySendsExplainsNothingElse` failed before.

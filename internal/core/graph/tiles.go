@@ -1,8 +1,6 @@
 package graph
 
 import (
-	"slices"
-
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -19,19 +17,4 @@ func (g *Graph) Subjects(t *shape.Tile) (all []int) {
 		}
 	}
 	return all
-}
-
-// Reveals reports whether a component's values can tell of those of some Subjects. A failure or a trouble may quote any value.
-func (g *Graph) Reveals(c int, subjects []int) (reveals bool) {
-	if len(subjects) == 0 {
-		return false
-	}
-	seen := map[int]bool{}
-	g.Upstream(c, func(c int) bool {
-		again := seen[c]
-		seen[c] = true
-		reveals = reveals || g.Components[c].Hears || slices.Contains(subjects, shape.Link{Component: c}.Written(g.Components).Component)
-		return !again && !reveals
-	})
-	return reveals
 }

@@ -165,7 +165,7 @@ type StreamProgress struct {
 	Duty     *record.Duty `json:"e,omitempty"`
 	// FromOutside is set for the inbox of a source that a deploy has moved from another broker to the Body's own.
 	FromOutside bool `json:"from_outside,omitempty"`
-	// Screened is set while a screen has the display whose outbox this is.
+	// Screened is set while a screen has the display whose outbox this is, or has only just lost it.
 	Screened bool `json:"screened,omitempty" since:"7"`
 }
 

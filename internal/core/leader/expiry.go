@@ -110,7 +110,10 @@ func (l *Leader) savedTime() int64 { return l.clock.TimeFor(&l.saved.View.Clock,
 
 // expire has the log drop what a saved stream no longer keeps, and returns the last such value.
 func (l *Leader) expire(stream int) uint64 {
-	gone := l.saved.Outlived(stream, l.savedTime())
+	return l.expireThrough(stream, l.saved.Outlived(stream, l.savedTime()))
+}
+
+func (l *Leader) expireThrough(stream int, gone uint64) uint64 {
 	id := l.saved.Flows[stream].ID
 	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f judge.StreamProgress) bool { return f.ID == id && f.Dropped < gone }) {
 		l.decide(record.Command{Expire: []record.Expiry{{Flow: id, Through: gone}}}, nil)

@@ -1,19 +1,24 @@
 package leader
 
 import (
+	"math"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/screen"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // screens moves displays between the screens that members serve. A Body without any appends and sends nothing.
 type screens struct {
 	screensDue bool
+	// Displays that have lost their screens keep their bursts for the next until releaseAt, unless that is 0.
+	releaseAt time.Duration
 	// roster is what all members have been told.
 	roster screen.Roster
 }
@@ -47,10 +52,14 @@ func (l *Leader) openScreens() (open []screen.Open) {
 // pollScreens waits for the term's first plan, by when the members in touch have named their screens.
 func (l *Leader) pollScreens() {
 	state := l.speculative
-	if !l.screensDue || state.View.Plan.Term != l.term {
+	l.cutBursts()
+	releases := l.releaseAt != 0 && l.member.Due(l.releaseAt)
+	if !l.screensDue && !releases || state.View.Plan.Term != l.term {
 		return
 	}
-	l.screensDue = false
+	if l.screensDue = false; releases {
+		l.releaseAt = 0
+	}
 	open := l.openScreens()
 	if len(open)+len(state.Showings)+len(l.roster.Open)+len(l.roster.Held) == 0 {
 		return
@@ -64,9 +73,16 @@ func (l *Leader) pollScreens() {
 	}
 	for c := range state.Graph.Components {
 		if state.Graph.Components[c].IsDisplay() {
-			flow := state.Flows[state.Graph.Nodes[c].Outbox].ID
-			if chosen := screen.Choose(paired, open, state.Graph, c, sessions[flow]); chosen != sessions[flow] {
-				moves = append(moves, record.ScreenMove{Flow: flow, Session: chosen, Awaited: chosen != 0 && state.View.Version >= record.BurstsSince})
+			flow := &state.Flows[state.Graph.Nodes[c].Outbox]
+			present := sessions[flow.ID]
+			chosen := screen.Choose(paired, open, state.Graph, c, present)
+			awaited := chosen != 0 && state.View.Version >= record.BurstsSince || flow.Screened && (present != 0 || !releases)
+			if chosen != present || flow.Screened && !awaited {
+				moves = append(moves, record.ScreenMove{Flow: flow.ID, Session: chosen, Awaited: awaited})
+			}
+			if awaited && chosen == 0 && (present != 0 || l.releaseAt == 0) {
+				l.releaseAt = l.member.Now + timing.ScreenPatience
+				l.member.WakeAt(l.releaseAt)
 			}
 		}
 	}
@@ -75,6 +91,18 @@ func (l *Leader) pollScreens() {
 		l.decide(record.Command{Screens: moves}, func(record.Result) { l.tellScreens() })
 	} else {
 		l.tellScreens()
+	}
+}
+
+// cutBursts keeps what waits for a screen from filling the Body, which would refuse its inputs.
+func (l *Leader) cutBursts() {
+	if len(l.saved.Showings) == 0 || !l.storage.HalfFull() {
+		return
+	}
+	for stream := range l.saved.Flows {
+		if l.saved.AwaitsScreen(stream) {
+			l.expireThrough(stream, l.saved.Outlived(stream, math.MaxInt64))
+		}
 	}
 }
 

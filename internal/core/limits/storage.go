@@ -145,6 +145,9 @@ func (s *Storage) Reason() string { return s.limit.reached() }
 // Full reports whether the Body had reached its Limit at the last measurement.
 func (s *Storage) Full() bool { return s.stored >= s.limit.bytes }
 
+// HalfFull reports whether the Body may have reached half of its Limit by now.
+func (s *Storage) HalfFull() bool { return s.stored+s.appliedBytes >= s.limit.bytes/2 }
+
 // CappedBy names the holder whose room histories will soon have filled, if there is one.
 func (s *Storage) CappedBy() string { return s.limit.cappedBy }
 

@@ -14,7 +14,7 @@ type ScreenMove struct {
 	// Flow is the ID of the display's outbox.
 	Flow    uint64 `json:"flow" since:"6"`
 	Session uint64 `json:"session,omitempty" since:"6"`
-	// Awaited has the display keep values beyond its count while that session has it. See Metadata.AwaitsScreen.
+	// Awaited has the display keep values beyond its count for that session, or for the next. See Metadata.AwaitsScreen.
 	Awaited bool `json:"awaited,omitempty" since:"7"`
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -74,7 +75,24 @@ func isHidden(g *graph.Graph, display int, person string) (hidden bool) {
 			secrets = append(secrets, g.Subjects(t)...)
 		}
 	}
-	return hidden || !hasTile && g.Reveals(display, secrets)
+	return hidden || !hasTile && Reveals(g, display, secrets)
+}
+
+// Reveals reports whether a component's values can tell of those of some Subjects, by connections or through the Body's broker.
+// A failure or a trouble may quote any value.
+func Reveals(g *graph.Graph, c int, subjects []int) (reveals bool) {
+	seen := map[int]bool{}
+	for ends := []int{c}; len(ends) > 0 && len(subjects) > 0; ends = ends[1:] {
+		g.Upstream(ends[0], func(c int) bool {
+			if seen[c] || reveals {
+				return false
+			}
+			seen[c], ends = true, append(ends, preview.Feeders(g, c)...)
+			reveals = g.Components[c].Hears || slices.Contains(subjects, shape.Link{Component: c}.Written(g.Components).Component)
+			return true
+		})
+	}
+	return reveals
 }
 
 // Showable lists, in order, the displays that one of the paired screens fits, whether or not it is open.

@@ -186,7 +186,7 @@ func Losses(ctx context.Context, b *host.Body) (*api.Losses, error) {
 			l.Unseen = fmt.Sprintf("%s got 503 or 504, and any that was not sent again may be lost; %s", english.Plural(int(l.Webhooks), "webhook", ""), l.Unseen)
 		}
 		if l.Unshown > 0 {
-			l.Unseen = fmt.Sprintf("its keep dropped %s that no screen had shown", english.Plural(int(l.Unshown), "value", ""))
+			l.Unseen = fmt.Sprintf("its keep dropped %s that no screen had confirmed", english.Plural(int(l.Unshown), "value", ""))
 		}
 		if l.Unseen != "" {
 			report.Unseen = append(report.Unseen, api.Unseen{Component: l.Component, Cause: l.Unseen, Time: time.Unix(0, l.Time).UTC(), Certain: l.Unshown > 0})

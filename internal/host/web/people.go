@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
@@ -37,7 +38,7 @@ func (b *board) narrow(person string) *board {
 		if t := *whole; among(t.SeenBy) {
 			if t.Why && own.hidden != nil {
 				end, shows := b.program.Index(cmp.Or(t.traced, t.From))
-				t.causes, t.Why = b.causesOf(&t), shows && !b.program.Reveals(end, own.hidden)
+				t.causes, t.Why = b.causesOf(&t), shows && !screen.Reveals(b.program.Graph, end, own.hidden)
 			}
 			t.Locked, t.SeenBy, t.SetBy = !among(t.SetBy), nil, nil
 			own.Tiles, own.byName[t.Name] = append(own.Tiles, &t), &t

@@ -2,10 +2,12 @@ package web
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/screen"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	hostapi "github.com/hearthnet/bodyline/internal/host/api"
@@ -86,24 +88,15 @@ func (b *board) behind(t *boardTile) map[string]bool {
 			readers[link.Component] = append(readers[link.Component], c)
 		}
 	}
-	reached := func(from []int) map[string]bool {
-		names := map[string]bool{}
-		for queue := slices.Clone(from); len(queue) > 0; queue = queue[1:] {
-			if name := b.program.Components[queue[0]].Name; !names[name] {
-				names[name], queue = true, append(queue, readers[queue[0]]...)
-			}
-		}
-		return names
-	}
-	names := reached(b.program.Subjects(&t.Tile))
-	secrets := slices.Clone(b.hidden)
-	for c := range b.program.Components {
-		if b.hidden != nil && b.program.Components[c].Hears {
-			secrets = append(secrets, c)
+	names := map[string]bool{}
+	for queue := b.program.Subjects(&t.Tile); len(queue) > 0; queue = queue[1:] {
+		if name := b.program.Components[queue[0]].Name; !names[name] {
+			names[name], queue = true, append(queue, readers[queue[0]]...)
 		}
 	}
-	for name := range reached(secrets) {
-		delete(names, name)
-	}
+	maps.DeleteFunc(names, func(name string, _ bool) bool {
+		c, _ := b.program.Index(name)
+		return screen.Reveals(b.program.Graph, c, b.hidden)
+	})
 	return names
 }

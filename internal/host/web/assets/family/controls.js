@@ -3,7 +3,7 @@
 /** @import { FaceMaker, Value } from "../../types.js" */
 import { button, el, input, redraw } from "../dom.js";
 import { askForNumber, isNumber, numberJSON } from "../numbers.js";
-import { isRepeat, once } from "./gestures.js";
+import { cameUnderTheFinger, once } from "./gestures.js";
 import { entered, spell } from "./words.js";
 
 // More choices than this make a list.
@@ -73,7 +73,7 @@ export function slider(tile, send) {
   });
   // A touch that stops a flicked page cannot be cancelled.
   range.addEventListener("touchstart", ({ cancelable }) => (unmeant ||= !cancelable), { capture: true, passive: false });
-  range.addEventListener("pointerdown", () => (unmeant = isRepeat()));
+  range.addEventListener("pointerdown", () => (unmeant = cameUnderTheFinger()));
   range.addEventListener("keydown", () => (unmeant = false));
   for (const end of ["touchend", "touchcancel", "mouseup"]) range.addEventListener(end, () => setTimeout(() => (unmeant = false)));
   range.oninput = () => {

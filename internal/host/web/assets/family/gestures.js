@@ -1,31 +1,35 @@
 // Tells a new gesture from the second half of a double one, wherever the first half was. That may have closed a sheet, or moved the tiles.
 
-// A press repeats the one before if it comes within so many milliseconds, on the same element or within so many pixels.
+// A press repeats the one before if it begins within so many milliseconds of its end, and is on the same element. So it does
+// within so many pixels of that place, if another element has come there since.
 const [bounce, reach] = [500, 24];
 
 /** @type {MouseEvent | undefined} */
 let last;
-let repeats = false;
+let [endedAt, repeats, displaced] = [0, false, false];
 
-/** @param {MouseEvent} one @param {MouseEvent} other */
-const isNear = (one, other) => one.type === "pointerdown" && Math.hypot(one.pageX - other.pageX, one.pageY - other.pageY) <= reach;
+/** @param {MouseEvent} before @param {MouseEvent} event */
+const isDisplaced = (before, event) =>
+  event.type === "pointerdown" && Math.hypot(event.pageX - before.pageX, event.pageY - before.pageY) <= reach && document.elementFromPoint(before.clientX, before.clientY) !== before.target;
 
 /** @param {MouseEvent} event */
 function note(event) {
-  repeats = event.type === last?.type && event.timeStamp - last.timeStamp <= bounce && (event.target === last.target || isNear(event, last));
-  last = event;
+  const before = event.type === last?.type && event.timeStamp - endedAt <= bounce ? last : undefined;
+  displaced = before !== undefined && isDisplaced(before, event);
+  [repeats, last, endedAt] = [displaced || event.target === before?.target, event, event.timeStamp];
 }
 
 addEventListener("pointerdown", note, true);
+addEventListener("pointerup", ({ timeStamp }) => (endedAt = timeStamp), true);
 // A key's click has no detail. Enter in a field clicks its button.
 addEventListener("click", (event) => event.detail || note(event), true);
 // What has been typed since is meant.
 addEventListener("beforeinput", () => (last = undefined), true);
 
-// isRepeat tells whether the present press is such a second half.
-export const isRepeat = () => repeats;
+// cameUnderTheFinger tells whether the present press is such a second half, on something that the first did not touch.
+export const cameUnderTheFinger = () => displaced;
 
-// once has a control ignore the click of one.
+// once has a control ignore the click of any second half.
 /** @template {HTMLElement} E @param {E} control */
 export function once(control) {
   const ignore = (/** @type {Event} */ event) => {

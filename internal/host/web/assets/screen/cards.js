@@ -92,7 +92,7 @@ async function partOf({ name, text = "", is_time: isTime, picture, type }) {
 async function itemOf({ seq, time, again, missed, parts }, earlier) {
   const remarks = [time && timeOf(time), earlier && (time ? "shown earlier" : "Shown earlier"), again && "may have been shown before", missed && `${counted(missed, "value")} before it ${missed > 1 ? "were" : "was"} not kept`];
   const item = el("li", el("div.parts", await Promise.all(parts.map(partOf))), el("p.remarks", remarks.filter(Boolean).flatMap((remark) => [" · ", remark]).slice(1)));
-  [item.dataset.seq, item.dataset.missed] = [String(seq), String(missed ?? 0)];
+  Object.assign(item.dataset, { seq, missed: missed ?? 0, came: performance.now() });
   item.classList.toggle("again", Boolean(again));
   item.classList.toggle("earlier", earlier);
   item.classList.toggle("brief", parts.length < 3 && parts.every(({ text = "" }) => text.length <= longestBig));
@@ -113,11 +113,13 @@ export async function draw(tenure, values) {
   items(card).filter((item) => Number(item.dataset.seq) >= values[0].seq).forEach(drop);
   added.forEach((item) => card.list.prepend(item));
   const sum = (/** @type {HTMLElement[]} */ list, /** @type {string} */ name) => list.reduce((total, item) => total + Number(item.dataset[name] ?? 0), 0);
-  const [missed, pushedOut] = [sum(items(card), "missed"), items(card).slice(kept)];
-  // What a burst pushes off the list may never have been in sight.
-  if (added.length > 1) added[added.length - 1].dataset.unlisted = String(pushedOut.length + sum(pushedOut, "unlisted"));
-  pushedOut.forEach(drop);
-  const unlisted = sum(items(card), "unlisted");
+  // What is pushed off the list so soon may never have been in sight, so the latest item takes up its counts.
+  const [latest, ...others] = items(card);
+  const hurried = others.slice(kept - 1).filter((item) => performance.now() - Number(item.dataset.came) < linger);
+  latest.dataset.missed = String(sum([latest, ...hurried], "missed"));
+  latest.dataset.unlisted = String(hurried.length + sum(hurried, "unlisted"));
+  others.slice(kept - 1).forEach(drop);
+  const [missed, unlisted] = [sum(items(card), "missed"), sum(items(card), "unlisted")];
   setText(card.state, [missed && `${counted(missed, "earlier value")} not kept`, unlisted && `${counted(unlisted, "earlier value")} not listed`].filter(Boolean).join(" · "));
   card.list.scrollTop = 0;
   fit();
