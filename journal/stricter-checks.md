@@ -53,4 +53,6 @@ We traced each. None of them needed a change of the product.
 | `paused-source` 1974 | Two values of one chain saw different times, and the witness told only the last. |
 | `paused-source` 11601501 | A call that is made apart was chosen during a pause, and the witness told what was paused as it ended. |
 | `order` 11608035 | A pause ended just after the time of the entry that had the timer's step. |
+| `order` 1667 | A timer passed what waited for an input without a host, as the manual allows. The judge had traced that back to a `watchdog`'s first timer, and not to its input. |
+| `order` 11705837, once its births were right | A timer went before a value whose own timer had taken another value's place. |
 | `paused-source` 4791 | A late value saw a time at which the timer was due, which so had to go first. |

@@ -417,10 +417,14 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 	}
 	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.
 	isAway := func(c int) bool { return j.graph.Components[c].Edge == shape.Input && slices.Contains(first.away, c) }
-	inInput := isAway(began)
-	if n := len(j.carriers(ancestry)); n < len(ancestry) { // It stems from a setting, which may have waited with that input's values.
-		sources := slices.Collect(maps.Keys(j.parts[ancestry[n-1].component].sources))
-		inInput = inInput || len(sources) == 1 && isAway(sources[0])
+	isCutOff := func(c int) bool {
+		sources := slices.Collect(maps.Keys(j.parts[c].sources))
+		return len(sources) == 1 && isAway(sources[0])
+	}
+	// It may also stem from a watchdog's first timer, or from a setting, and have waited with that input's values.
+	inInput := isAway(began) || isCutOff(began)
+	if n := len(j.carriers(ancestry)); n < len(ancestry) {
+		inInput = inInput || isCutOff(ancestry[n-1].component)
 	}
 	return inInput && j.passesInputs(first.component)
 }

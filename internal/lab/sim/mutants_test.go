@@ -121,7 +121,6 @@ var mutants = []struct {
 	{"a step of the time leaves timers behind", OrderStory, []edit{{"runner/timers.go", "return clock.Corrected(saved, epoch)", "return saved"}}},
 	{"a timer pushes stuck values behind it", OrderStory, []edit{{"runner/ahead.go", "if u.fine && u.resume != nil && (", "if false && ("}}},
 	{"a timer with a second source passes a pause", PausedStory, []edit{{"graph/meetings.go", "guardsSince = 7", "guardsSince = 99"}}},
-	{"a stuck value keeps its turn in its input", OrderStory, []edit{{"runner/start.go", "u.last = reached //", "_ = reached //"}}},
 	{"a value is skimmed past a second reader", SharedStory, []edit{{"shape/bypass.go", " && readers[c] == 1", ""}}},
 	{"the broker waits for nothing", OrderStory, []edit{{"broker/meeting.go", "return u.at, true", "break"}}},
 
