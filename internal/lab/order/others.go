@@ -100,11 +100,16 @@ func (j *Judge) wentOnForOthers(first, later *call) bool {
 }
 
 // noteReentry follows a value that was stuck in its input, while a join which keeps its sources' paths in order let a later one pass.
-// It takes a later turn on all its paths.
+// It takes a later turn on all its paths, unless one leads to a comparison, to timers or to a join that says "wait".
 func (j *Judge) noteReentry(made *call) {
 	c := made.component
 	if described := &j.graph.Components[c]; described.Edge != shape.Input || len(described.From) > 0 || j.parts[c].judged || !slices.Contains(j.everAway, c) {
 		return
+	}
+	for behind, p := range j.parts {
+		if described := &j.graph.Components[behind]; p.upstream[c] && (p.timed && !described.Untimed || described.IfStuck == shape.Wait) {
+			return
+		}
 	}
 	passed := func(other *call) bool {
 		return slices.Contains(other.away, c) && new(other.at(j.clock)).Compare(&made.Origin) > 0
