@@ -87,14 +87,17 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		stamp := func() func() time.Duration {
 			at, epoch := b.log.Time, b.log.View.Plan.Epoch
 			return func() time.Duration {
-				return time.Duration(b.log.Time - b.log.View.Clock.Likeliest(view.Noted{At: at, Epoch: epoch})).Round(time.Millisecond)
+				return time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond)
 			}
 		}
 		older := stamp()
 		c.first(b)
 		b.run(time.Hour)
 		younger := stamp()
-		fits := func(age, want time.Duration) bool { return want-timing.OutageMargin <= age && age <= want }
+		// Each outage that the calendars have timed has its margin, and only in one case do they time both.
+		fits := func(age, want time.Duration) bool {
+			return want-max(want/long, 1)*timing.OutageMargin <= age && age <= want
+		}
 		if c.second(b); !fits(older(), c.older+time.Hour) || !fits(younger(), c.younger) {
 			t.Errorf("%s: the ages are %v and %v, not %v and %v", name, older(), younger(), c.older+time.Hour, c.younger)
 		}

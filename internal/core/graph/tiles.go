@@ -1,8 +1,6 @@
 package graph
 
-import (
-	"github.com/hearthnet/bodyline/internal/core/shape"
-)
+import "github.com/hearthnet/bodyline/internal/core/shape"
 
 // Subjects returns the components whose values a tile shows or sets. An output or a history repeats those that it reads.
 func (g *Graph) Subjects(t *shape.Tile) (all []int) {
