@@ -29,6 +29,7 @@ A removed member knows the others' passes, and every key that was drawn while it
 
 A new leader therefore decodes its unapplied entries once, before its first append to a blind holder. Without that, a holder at home refuses those entries, and the home stays without a leader.
 `TestALeaderThatHasYetToApplyACountersignProvesIt` failed with that mutant, and so did one of the 16 seeds of `TestAHolderAtHomeFetchesWhatFollowsARemoval`, which loses holders within 30 ms of each removal.
+That reading at first never ended if the log gave no entry, as an independent tester (a model) saw by reading. It now fails the replica (`TestALeaderThatCannotReadItsUnappliedEntriesFails`).
 
 ## Cost
 

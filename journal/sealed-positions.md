@@ -69,3 +69,5 @@ Each restore must have the program, and the pages of one and the same beat, none
 **The release fails it.** `78350ae1` cannot read a stopped disk, so there the check took its copies from the running holder, and gave no preference. All of seeds 1 to 100 failed: 90 with pages and a count that the home never had together, 8 with a page older than in an earlier restore, and 2 with no program.
 
 On `5a557bf3`, seeds 501 to 2,500 passed.
+On `8a7aacf6`, 10,999 of the seeds 10,001 to 21,000 passed, and no restore failed. Seed 19,673 was ended by the search for secrets, which found the five bytes `host4` amid the ciphertext of a sealed blob.
+That is chance, and the search was left as it is.

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
@@ -54,7 +56,12 @@ func (r *Replica) readUnapplied() bool {
 	}
 	ahead.read = true
 	for next := r.ledger.Index + 1; next <= r.log.last() && r.ledger.Term != r.leading; {
-		entries, _ := r.log.Entries(next, r.log.last()+1, offlineBatchBytes)
+		entries, err := r.log.Entries(next, r.log.last()+1, offlineBatchBytes)
+		if err != nil || len(entries) == 0 {
+			ahead.read = false
+			r.fail(fmt.Errorf("%w: the log lacks entry %d", disk.ErrDamaged, next))
+			return false
+		}
 		for _, entry := range entries {
 			commands, _ := chainRecords(entry.GetType(), entry.Data) // What cannot be read is not applied either.
 			for _, command := range commands {

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/seal"
@@ -111,5 +112,22 @@ func TestALeaderThatHasYetToApplyACountersignProvesIt(t *testing.T) {
 	})
 	if r.Last() != c.at(coop).Last() {
 		t.Fatalf("the fetch ended at %v", r.Last())
+	}
+}
+
+// mute is a log that gives no entry, and no error.
+type mute struct{ disk.Log }
+
+func (mute) Entries(_, _ uint64, _ int) ([]disk.Entry, error) { return nil, nil }
+
+func TestALeaderThatCannotReadItsUnappliedEntriesFails(t *testing.T) {
+	c := newTrio(t)
+	r := c.at(laptop)
+	r.PostponeApplying(true)
+	c.propose(server)
+	c.run(between(server, laptop))
+	r.log.disk, r.log.cache, r.leading = mute{}, nil, r.Term()+1
+	if r.readUnapplied() || !errors.Is(r.Err(), disk.ErrDamaged) {
+		t.Errorf("the replica has %v", r.Err())
 	}
 }
