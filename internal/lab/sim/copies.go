@@ -19,8 +19,8 @@ import (
 // shelf is what one disk would give of the streams, if its log were applied to its checkpoint.
 type shelf struct {
 	// These are by flow. saved is the head at the checkpoint, which has only what is committed.
-	saved, gone map[uint64]uint64
-	readable    map[uint64][]stretch
+	saved, gone, head map[uint64]uint64
+	readable          map[uint64][]stretch
 	// owner names the component of each flow.
 	owner map[uint64]string
 }
@@ -62,7 +62,7 @@ func (w *world) requireCopies() {
 	}
 	spoilt := func(replicaID uint64) bool {
 		member := w.newest.MemberByReplica(replicaID)
-		return member == nil || member.Blind || w.machine(member.Name).suspect
+		return member == nil || w.machine(member.Name).suspect
 	}
 	for _, flow := range slices.Sorted(maps.Keys(saved)) {
 		// Who has a value changes only where some disk's stretch ends.
@@ -76,7 +76,14 @@ func (w *world) requireCopies() {
 			if seq <= gone[flow] || seq > saved[flow] {
 				continue
 			}
-			if !holders.Majority(func(replicaID uint64) bool { return shelves[replicaID].has(flow, seq) || spoilt(replicaID) }) {
+			// A blind holder's copy is sealed, and it supplies no segments. So it counts only while no holder at home has left the value out.
+			leftOut := slices.ContainsFunc(holders.Voters, func(replicaID uint64) bool {
+				s := shelves[replicaID]
+				return s != nil && !spoilt(replicaID) && seq <= s.head[flow] && !s.has(flow, seq)
+			})
+			if !holders.Majority(func(replicaID uint64) bool {
+				return shelves[replicaID].has(flow, seq) || spoilt(replicaID) || !leftOut && w.newest.Blinded(replicaID)
+			}) {
 				w.checker.Report(history.Missing, "value %d of flow %d is saved and waits, but no majority of the holders %v has it", seq, flow, holders.Voters)
 				return
 			}
@@ -118,9 +125,9 @@ func (d *drive) readShelf() (replicaID uint64, s *shelf) {
 	}))
 	l, err := ledger.Open(snapshot{rows, image}, 0)
 	d.world.must(err)
-	s = &shelf{saved: map[uint64]uint64{}, gone: map[uint64]uint64{}, readable: map[uint64][]stretch{}, owner: map[uint64]string{}}
+	s = &shelf{saved: map[uint64]uint64{}, gone: map[uint64]uint64{}, head: map[uint64]uint64{}, readable: map[uint64][]stretch{}, owner: map[uint64]string{}}
 	for stream, flow := range l.Flows {
-		s.gone[flow.ID], s.readable[flow.ID] = l.Gone(stream), readable(l, stream)
+		s.gone[flow.ID], s.head[flow.ID], s.readable[flow.ID] = l.Gone(stream), flow.Head, readable(l, stream)
 		if stream != graph.ErrorStream {
 			s.owner[flow.ID] = l.Graph.Components[l.Graph.Streams[stream].Owner].Name
 		}
