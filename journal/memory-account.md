@@ -3,6 +3,9 @@
 Buffers and keyed state already went by a share of an eighth of the host's memory. Two things grew outside it, and each could kill a host: [timers](bugs/timers-escape-allow-memory.md), and [what waits for an MQTT subscriber](bugs/stalled-subscribers-fill-memory.md).
 Only the chosen designs were built. The others were weighed on paper.
 
+There is still no single account. Only timers draw on `credit.Account`. Buffers and keyed state have their share, calls their room, large publishes their intake and deliveries their pool, and each has a bound, but nothing bounds the sum.
+To join them, each would need a way to give memory back when another grows. That is more code and not less, so it was not built.
+
 ## Timers
 
 | Option | Verdict |

@@ -135,8 +135,8 @@ var mutants = []struct {
 	{"a present value sees its reader's time", EditStory, []edit{{"handover/owed.go", "p.TimeOf != nil && ", "false && "}}},
 }
 
-// Only about one seed in a hundred meets rareMutants, and those of their story take a second each.
-var rareMutants = []string{"an expiry reads each output's backlog", "applying a deploy reads its queues", "a fetch goes into the headroom"}
+// Few seeds meet rareMutants, and those of their story take a second each.
+var rareMutants = []string{"an expiry reads each output's backlog", "each loan counts in full", "applying a deploy reads its queues", "a fetch goes into the headroom"}
 
 // mutate returns the file that has the go command build the core with these edits.
 func mutate(t *testing.T, edits []edit) string {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -146,6 +147,26 @@ func TestAHolderWithTheLongestLogPassesItOnBeforeItHasItsSegments(t *testing.T) 
 			w.fail("the Body has waited until the holder that is back had its backlog")
 		}
 	})
+}
+
+// journal/bugs/thin-holder-beside-a-remote-one-is-late.md
+func TestAHolderWithTheLongestLogPassesItOnBesideARemoteHolder(t *testing.T) {
+	if known.Bug(t, "for the holder that has the backlog to lead") {
+		return
+	}
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		otherOn, leader := w.kill(other), w.leader()
+		on()
+		w.requireSaveBeforeBacklog(back)
+		remote := w.joinRemote()
+		w.await("the remote holder's replica", 4*time.Second, func() bool {
+			member := w.newest.MemberByKey(remote.key)
+			return member != nil && member.ReplicaID != 0
+		})
+		defer w.kill(leader)()
+		otherOn()
+		w.await("the holder that has the backlog to lead", 5*time.Second, func() bool { return w.leader() == other })
+	}, (*world).expectRemote)
 }
 
 func TestNoChangeOfHoldersEndsWhileTooFewHaveTheSegments(t *testing.T) {
