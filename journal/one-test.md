@@ -91,6 +91,25 @@ These runs followed, in this order, each on 10 or 16 busy cores. [That entry](bu
 A clean run of 10,000 does not show that no rarer cause is left, as the run after the first proved. Several of those that were found showed only once in all these seeds.
 Nor did the clean run on `2a556465` show any of the six faults that `0523b78b` and the two commits before it fixed. Five were found by reading or by other tests. 10,000 seeds take about 22 minutes of processor time.
 
+These runs followed [the stricter checks](stricter-checks.md), whose entry has each mistake of the judge's. Those on a draft name the commit that it became.
+
+| Story | Seeds | Code | Failed |
+|---|---|---|---|
+| `order` | 11000001 to 11010000 | `5a557bf3` | 1, the judge's mistake |
+| `shared-connection` | 11000001 to 11004000 | `5a557bf3` | 5, the judge's mistakes |
+| `order` | 11100001 to 11104000 | A draft of `9be2658c` | 0 |
+| `order` | 5,000 each from 11200001 and 11300001 | Drafts of `22c68719` | 3, the judge's mistakes |
+| `paused-source` | 1 to 5000 | The same | 3, the judge's mistakes |
+| `order` | 11400001 to 11410000 | Just after `22c68719` | 1, the judge's mistake |
+| `paused-source`, `shared-connection` | 4,000 from 5001, and 6,000 from 11400001 | The same | 0 |
+| `order` | 11500001 to 11510000 | `fae0fb7b` | 0 |
+| `order` | 11600001 to 11610000 | `0635169c` | 3: [an overdue timer](bugs/overdue-timer-is-not-awaited.md), [a later turn](bugs/other-sources-wait-at-a-meeting.md#a-value-in-an-input), and the judge's mistake |
+| `paused-source` | 11600001 to 11604000 | `0635169c` | 4: two [gaps in the guard](bugs/timer-with-a-second-source-passes.md), [a timer's age](bugs/pushed-timer-is-too-young.md), and the witness's mistake |
+| `shared-connection` | 11600001 to 11606000 | `0635169c` | 0 |
+| `order` | 11700001 to 11710000 | A draft of `2c562829` | 1, the same timer's age |
+| `order` | 11900001 to 11910000 | `fb0d31af` | 0 |
+| `shared-connection` | 11900001 to 11902000 | `fb0d31af` | 1, the judge's mistake |
+
 ## Broken runners
 
 Nine are among the simulator's mutants. These are the first seeds that caught each, when they were added.
@@ -106,6 +125,9 @@ Nine are among the simulator's mutants. These are the first seeds that caught ea
 | The leader tells of no return | 73 |
 | A wait forgets its lateness | 73 |
 | A timer pushes stuck values behind it | 370 |
+
+At `fae0fb7b` all nine were caught again, by seed 434 at the latest. So were two more: a timer with a second source that passes a pause (`paused-source`, seed 7), and a skim past a second reader (`shared-connection`, seed 2).
+A twelfth, in which a stuck value keeps its turn in its input, seemed to be caught by seed 1667, but that failed without it too. Its shape needs a `"pass"` join, behind which the judge lets paths swap, so only the runner's tests catch it.
 
 ## Where the judge was too lax
 

@@ -8,7 +8,7 @@ An independent tester (a model) judged five commits to have eased a check, and a
 |---|---|---|
 | `265a4e4d` | The record check compared no readers of a stretch that could be skimmed. | All readers are compared in order again, and the product no longer skims where there are several. On a stretch with one reader, a tap must agree with the outputs on each value and on each input's order. |
 | | It had two excuses for a wait behind another source, and the simulator used the wider. | One is left, in all labs, and it is the sentence of the manual. Before that commit `chaos` and `fleet` had none, but CI ran its fleets with `--skip-held`, and [the wait is needed](shared-connections.md#with-shared-state-or-a-second-reader-the-wait-is-needed). |
-| `6855c980` | The judge of order did not hold a `"pass"` join behind an open join to passing only what is stuck. | It does so for every join that needs a choice, as before. One that needs none is an ordinary join by the manual. It is spared only for a value that an open join took during an outage: 3 of 10,000 seeds of `shared-connection` had that. |
+| `6855c980` | The judge of order did not hold a `"pass"` join behind an open join to passing only what is stuck. | It does so for every join that needs a choice, as before. One that needs none is an ordinary join by the manual. It is spared only for a value that an open join took during an outage, which 3 of 10,000 seeds of `shared-connection` had, or that was passed by a skim (seed 11901313). |
 | `ce9f0225` | The smoke was not expected early at a custom kind. | Restored. A program notes which custom kinds have no timers. |
 | `93bb8eb6` | An acknowledgement could wait three ticks, not two. | Restored. A tick comes when the waves count as over. |
 | `e7d1eeeb` | A rest could last 749 ms of 750, and the test made it the second rest. | The 750 ms are restored, by rounding. A further test pins the first rest, for the reason below. |

@@ -12,7 +12,10 @@ A program now notes which custom kinds and scripts have no timers, so that nothi
 
 A `delay` whose timers would go ahead, since its paths meet, no longer does so toward a guarded join. Its value passed the waiting source there, and pushed the timer that this would have cancelled. We saw that by reading, and `TestADelayPushesNoTimerPastAnotherSourceThatWaitsForAPause` then failed.
 
+Nor may a value be passed merely because it waits for a sibling in front of a `"pass"` join, if its own path has none. Two seeds of the new story showed that, and `TestAValueThatWaitsForOneThatMayBePassedIsNotPassedOnItsWayToTimers` failed before.
+
 **Cost.** In a full Body, smoke waits behind paused photos if both lead to one `debounce`, `held`, `watchdog` or the like, and so does a siren that reads the same `merge`. `status` names the wait. A `merge` of its own or `"pass"` frees the siren.
+`BenchmarkInput` with 60 Bodies showed no change beyond the noise of a busy machine, in three runs each in turn (`mixed`: 8.9 to 13.5 µs before, and 8.8 to 12.5 after).
 While the photos only lack a host, the smoke and the timers go on as before, since a laptop sleeps every night and the manual says so.
 
 | Option (argued, not built) | Why not |

@@ -56,7 +56,7 @@ func (j *Judge) checkSkim(told runner.Testimony, v *value, passed []*value) {
 		j.failf(c, "takes a value from behind others, though all its sources must wait")
 	}
 	for _, other := range passed {
-		if j.carrier(other.from) == j.carrier(v.from) {
+		if other.skipped = true; j.carrier(other.from) == j.carrier(v.from) {
 			j.failf(c, "takes a value from behind another of its source")
 		}
 		for _, made := range j.carriers(j.ancestry(v.from)) {

@@ -30,6 +30,8 @@ type value struct {
 	placed
 	// from is the call that emitted it, or nil.
 	from *call
+	// skipped is set once another has been skimmed from behind it.
+	skipped bool
 }
 
 // call is one that the machine has repeated.
@@ -48,6 +50,8 @@ type call struct {
 	// overtaken is set if a call that belongs after it went first, and passed if a join that says "pass" let that one by.
 	// split is set if an older value went between it and an earlier call of its turn.
 	overtaken, passed, split bool
+	// skipped is that of its value.
+	skipped bool
 	// clock is the Body's, as it was then.
 	clock *view.Clock
 	// ahead is set if it stems from a timer that did not wait.
@@ -178,7 +182,7 @@ func (j *Judge) take(told runner.Testimony) {
 	}
 	made := j.newCall(told, told.Input, v.at(j.clock), v.first)
 	made.brought = view.Noted{At: made.Now, Epoch: j.runners}
-	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))
+	made.skipped, made.took, made.cause, made.Now = v.skipped, v.Value, v.from, max(made.Now, j.clockOf(p))
 	if v.from != nil {
 		made.ahead = v.from.ahead
 	}

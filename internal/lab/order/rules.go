@@ -254,11 +254,12 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	return ""
 }
 
-// wasLetBy reports whether a join that needs no choice has one of two values from an open join in front, which took it during an outage.
+// wasLetBy reports whether a join that needs no choice has one of two values from an open join in front, which took it during an outage,
+// or if another was skimmed from behind it.
 // Such a value has no place among those of other sources, and by rule 3 they go as they arrive.
 func (j *Judge) wasLetBy(c int, firsts, laters []*call) bool {
 	return !j.graph.Bypass(c).Strict && slices.ContainsFunc(slices.Concat(firsts[1:], laters[1:]), func(made *call) bool {
-		return j.graph.Bypass(made.component).Open && len(made.stopped) > 0
+		return made.skipped || j.graph.Bypass(made.component).Open && len(made.stopped) > 0
 	})
 }
 
