@@ -71,3 +71,4 @@ Each restore must have the program, and the pages of one and the same beat, none
 On `5a557bf3`, seeds 501 to 2,500 passed.
 On `8a7aacf6`, 10,999 of the seeds 10,001 to 21,000 passed, and no restore failed. Seed 19,673 was ended by the search for secrets, which found the five bytes `host4` amid the ciphertext of a sealed blob.
 That is chance, and the search was left as it is.
+On `02443bf4`, seeds 21,001 to 21,800 passed.
