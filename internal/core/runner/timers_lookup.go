@@ -36,27 +36,33 @@ func (u *unit) seek() {
 // lookUp asks for the timers of the first unit that waits.
 func (r *Runner) lookUp() {
 	u := r.seeking[0]
+	slices.Sort(u.lacked)
 	r.Link.Ask(briefing.AskForTimers(u.index, u.lacked))
 }
 
 // readLookup takes the answer, which has a page for each of the first few names. That begins with its timer, if there is one.
+// A leader of an earlier release gives whole pages, and those settle all the names that they span.
 func (r *Runner) readLookup(in *wire.Reader) bool {
 	u := r.seeking[0]
-	for _, name := range u.lacked {
-		if !in.More() {
-			break
-		}
-		if c, _ := in.Small(), in.Bool(); c != u.index {
+	for first := 0; first < len(u.lacked) && in.More(); first++ {
+		c, more := in.Small(), in.Bool()
+		if c != u.index {
 			return false
 		}
-		var stored []byte
+		names := u.lacked[first:]
 		for range in.Count() {
-			if other, value := in.Bytes(), in.Bytes(); string(other) == name {
-				stored = value
+			name, stored := wire.View(in.Bytes()), in.Bytes()
+			for ; len(names) > 0 && names[0] < name; names = names[1:] {
+				u.recall(names[0], nil)
+			}
+			if len(names) > 0 && names[0] == name {
+				u.recall(name, stored)
 			}
 		}
-		if u.timers[name] == nil {
-			u.recall(name, stored)
+		if u.recall(u.lacked[first], nil); !more {
+			for _, name := range names {
+				u.recall(name, nil)
+			}
 		}
 	}
 	r.seeking, u.seeking, u.lacked, u.readAhead = slices.Delete(r.seeking, 0, 1), false, nil, true
@@ -65,8 +71,11 @@ func (r *Runner) readLookup(in *wire.Reader) bool {
 	return in.Err() == nil
 }
 
-// recall brings a timer back from the log, or notes that there is none.
+// recall brings a timer back from the log, or notes that there is none, unless the unit knows already.
 func (u *unit) recall(name string, stored []byte) {
+	if u.timers[name] != nil {
+		return
+	}
 	t := u.timer(name)
 	if stored == nil {
 		u.tidyTimer(t)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Each has a wait of about a minute for each key. A negative number is of the same key as its opposite.
@@ -96,6 +98,31 @@ func TestACallThatNamesAnotherTimerOnEachTryGoesOn(t *testing.T) {
 	}
 	if got := w.saved.Accounts[1].Timers; got != 400 {
 		t.Errorf("400 values have set %d timers", got)
+	}
+}
+
+// A leader of an earlier release answers with a page from the first name on.
+func TestAPageAnswersAllTheNamesThatItSpans(t *testing.T) {
+	w, c := startWaits(t, 1000)
+	s := w.sites[0]
+	s.SetTimerRoom(600 * timerMemory)
+	w.rest()
+	u := s.units[c]
+	want := map[string]bool{"995": true, "99x": false, "990": true, "zzz": false}
+	for name := range want {
+		u.lack(name)
+	}
+	u.seek()
+	s.awaitsPage, s.sought = true, true
+	s.lookUp()
+	s.up = nil
+	s.Ask(wire.AppendBytes(wire.AppendUints(nil, briefing.AboutTimers, uint64(c)), u.lacked[0]))
+	pass(&s.up, 1)
+	pass(&s.down, len(s.down))
+	for name, set := range want {
+		if timer := u.timers[name]; timer == nil || timer.set != set {
+			t.Errorf("the timer %q is %+v", name, timer)
+		}
 	}
 }
 
