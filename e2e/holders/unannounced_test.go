@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -51,6 +52,33 @@ func TestAPlainStopBesideTwoHoldersLeavesNoFarewell(t *testing.T) {
 	server.Kill()
 	pi.Run().Await("a majority", HasMajority)
 	ReceiveSums(t, pi.Dir, 1, 6)
+}
+
+// Nobody has said that these sleep. See journal/bugs/laptops-take-the-majority.md.
+func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
+	if t.Parallel(); testkit.Short() {
+		t.Skip("the full run has it")
+	}
+	const stopped = "the laptops have taken the majority with them"
+	if known.Bug(t, stopped) {
+		return
+	}
+	server := Mains(t, "server").Found("storage,sensor,display")
+	laptop1, laptop2 := Mains(t, "laptop1").Join(server, "storage"), Mains(t, "laptop2").Join(server, "storage")
+	Mains(t, "board1").Join(server, "sensor")
+	Mains(t, "board2").Join(server, "sensor")
+	server.Do("deploy", Sums)
+	server.HeldBy("server", "laptop1", "laptop2")
+	SendNumbers(t, server.Dir, 1, 3)
+	laptop1.Host.Stop()
+	time.Sleep(30 * time.Second)
+	laptop2.Host.Stop()
+	time.Sleep(5 * time.Second) // as long as a recovery may take
+	if s := server.Await("an answer", func(bodyline.Status) bool { return true }); !s.Majority {
+		t.Fatalf("%s: %s", stopped, s.Reason)
+	}
+	SendNumbers(t, server.Dir, 4, 6)
+	ReceiveSums(t, server.Dir, 1, 6)
 }
 
 // journal/bugs/swap-spoils-clean-reboot.md

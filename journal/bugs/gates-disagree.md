@@ -66,3 +66,6 @@ On real hosts, none of 1,922 values was then misjudged, and the `schedule` passe
 
 **Still open.** Another independent tester (a model) showed that a `script` which emits 700,000 numbers in one call now fails in front of a gate, since each whole origin counts 32 bytes toward the call's 24 MiB.
 The fix stays, since that failure is reported and the wrong order was not. `TestAScriptEmitsAsManyValuesInFrontOfAGateAsElsewhere` is marked to fail.
+
+To leave origins out of the call's limit was considered, and not built. Each emitted value has a branch of its own, so the step really holds an origin for each: by reading, about 20 bytes, and more with a long path.
+Without that count, a step could pass the 64 MiB of a message, and a reported failure would become a component that never goes on. A fix needs runs of origins that step through branches, which is a new stored form.

@@ -36,5 +36,5 @@ So nothing new is sent, and the fix needs no version. `--sleeps=false` also over
 
 **What stays.** A host that shows no battery, announces no sleep and was given no answer looks like a server until its first absence. A running host is not asked, and takes `run --sleeps`.
 
-**Tests.** `TestLaptopsWithoutAVisibleBatteryLeaveTheMajorityAtHome` and `TestAHostIsAskedOnceWhetherItSleeps` fail when the answer is dropped. The first replaces a marked test whose laptops gave none, and stops both at once where that waited 30 s.
+**Tests.** `TestLaptopsWithoutAVisibleBatteryLeaveTheMajorityAtHome` and `TestAHostIsAskedOnceWhetherItSleeps` fail when the answer is dropped. `TestBoardsStandInForLaptopsThatNothingMarksAsSleepers`, whose laptops give no answer, is still marked to fail.
 The story `hand-back` requires that nobody stands in before the five minutes.

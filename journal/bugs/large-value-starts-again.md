@@ -41,4 +41,5 @@ Neither of these was built, for the reasons below.
 
 - **Another host.** Only the first host has the start of the value. If it is lost, those bytes are gone, unless every upload is copied to others before it is whole and checked.
   Hosts could hand a start over when only the client's way is cut. `TestALargeSendGoesOnAtAnotherHost` plays that case, and is marked to fail. The value is saved, and crosses 1.8 times.
+  A host offers what it has in its first hello. To ask the former host first would delay that hello in the usual case, where that host is dead, and so every recovery. The hand-over would need a later offer and a new request between hosts, to spare one repeat.
 - **HTTP.** A plain client repeats its request from the first byte. If no connection carries the whole value, its last byte never reaches any host, whatever hosts keep. So no test could pass. Use `bodyline send` or the Go client on such a path.
