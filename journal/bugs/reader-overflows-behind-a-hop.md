@@ -9,7 +9,7 @@ But a value that passes the broker is new at the next input, and the way there w
 That does no harm while the Body is full and another rule makes the output wait. But as it drains, the Body stays for a while between seven eighths of its limit and the limit. There it has no room to lend, and no output waits.
 
 With a limit of 2 MiB that band is 256 KiB wide, and the test nearly always got past it. With 32 MiB it failed in three runs of three, in one of them at 29 MiB, after 176 answers.
-We infer that the rare failure has this cause, from its program and its symptom. It was not caught again.
+That is a bug of its own, but probably not the rare failure, which is [below](#two-more-causes).
 
 **A wrong guess.** We first suspected a measurement that lagged behind the broker, while the Body was full.
 
@@ -24,3 +24,16 @@ We infer that the rare failure has this cause, from its program and its symptom.
 **Cost.** In a full Body, each message of an output that is not draining takes a walk through the program. Behind such an input, an output waits for a slow reader until the Body has room to lend again.
 
 **Test.** `TestAnOutputWaitsForAReaderThoughItsBacklogComesThroughTheBroker`, which failed before.
+
+## Two more causes
+
+That fix, commit "Follow a backlog through the broker to the outputs behind it", failed its own test in four loaded runs of about a dozen. The older test now failed too, in about one loaded run of 25.
+
+- **The message that crossed the bound.** A trace of five failures showed the Body 2 to 10 KiB past what a backlog may borrow, with messages of 12 KiB. The output asked whether the reader had room, the message was stored, and its copy then found none. So nothing waited, and the session ended.
+  The answer is now worked out once for each message. The release asks twice as well, so this is the likely cause of the rare failure.
+- **Room that came and went.** By reading, a moment with room to lend made the broker forget that values on their way were a backlog, and what a reader borrowed in that moment was taken back later.
+  An output now counts its values as a backlog for as long as relayed ones can look new, and a reader's loan counts as one whenever it is.
+
+After both, the older test passed 95 loaded runs, and the new one all 11.
+
+**A mistake.** Three trials seemed to refute the first cause. They had run a test binary from before the change, which is also its own host.

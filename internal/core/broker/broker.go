@@ -98,7 +98,8 @@ type Broker struct {
 	heard      *session
 	heardAfter time.Duration
 	// movingBacklog is set while the message in hand is one that has waited in the program.
-	movingBacklog bool
+	// backlogFits says whether readers may borrow room for it, which must not change between the decision to publish and the copies.
+	movingBacklog, backlogFits bool
 
 	// ready holds the sessions that have something to do, and changed those that the step must store.
 	ready, changed  []*session

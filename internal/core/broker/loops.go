@@ -93,13 +93,15 @@ func (b *Broker) isDraining(output *port) bool {
 // relayBacklog follows a backlog into an input, where its values look new. The outputs behind that work it off too.
 // See journal/bugs/reader-overflows-behind-a-hop.md.
 func (b *Broker) relayBacklog(input *port) {
-	relayed := input.relays
-	if input.relays = !b.hasRoomToLend(); relayed || !input.relays {
+	// A value that enters now counts as a backlog by its own age before then.
+	until := b.facts.Now + 2*backlogAge
+	if input.relays = !b.hasRoomToLend(); input.relayedUntil == until {
 		return
 	}
+	input.relayedUntil = until
 	for _, s := range b.ports {
-		if p := s.Port; p != input && b.program.Metadata().Graph.IsOutbox(p.stream) && b.feedersOf(p)[input.component] {
-			p.draining = true
+		if p := s.Port; b.program.Metadata().Graph.IsOutbox(p.stream) && b.feedersOf(p)[input.component] {
+			p.relayedUntil = until
 		}
 	}
 }

@@ -133,13 +133,14 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 			p.deadline = born // in its epoch, since an outage may yet prove to have been longer
 			p.deadline.At += int64(p.expiry)
 		}
-		p.atCeiling, b.movingBacklog = false, b.isDraining(p) || -b.until(born) >= backlogAge
+		p.atCeiling, b.movingBacklog = false, b.isDraining(p) || b.facts.Now < p.relayedUntil || -b.until(born) >= backlogAge
+		b.backlogFits = b.movingBacklog && b.hasRoomForABacklog()
 		if obstacle = b.obstacleTo(s, &message); obstacle == nil {
 			b.publish(s, &message, message.Encode())
 		} else {
 			b.noteMoved(-len(value))
 		}
-		b.movingBacklog = false
+		b.movingBacklog, b.backlogFits = false, false
 	}
 	return obstacle
 }

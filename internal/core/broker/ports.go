@@ -72,6 +72,8 @@ type port struct {
 	awaits         int
 	// atCeiling is set if it waits only because the Body has grown too far. draining is for isDraining, and an input's relays for relayBacklog.
 	atCeiling, draining, relays bool
+	// Before relayedUntil, its new values may be a backlog that has passed the broker.
+	relayedUntil time.Duration
 	// reported is set once the wait of the value in hand has been, and reportedCeiling once the ceiling was named as its cause.
 	reported, reportedCeiling bool
 	// forks is set for an input whose messages each need a time of their own, since outputs are ordered by that.

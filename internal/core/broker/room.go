@@ -162,13 +162,13 @@ func (b *Broker) borrows(s *session) bool {
 	if !b.isReading(s) {
 		return false
 	}
-	if b.hasRoomToLend() {
-		return true
-	}
+	s.hasBacklog = s.hasBacklog || b.backlogFits
+	return b.backlogFits || b.hasRoomToLend()
+}
+
+func (b *Broker) hasRoomForABacklog() bool {
 	stored, room := b.bodyBytes()
-	fits := b.movingBacklog && stored < room+room/8+chunkSlack
-	s.hasBacklog = s.hasBacklog || fits
-	return fits
+	return stored < room+room/8+chunkSlack
 }
 
 func (b *Broker) hasRoomForMarker(s *session) bool {
