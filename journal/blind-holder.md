@@ -204,5 +204,17 @@ The last two rows are a harsher case, in which all homes come to need the one co
 We suspect the holder's collector, since a slice with 150 homes and a fifth of a core had a cycle of 231 ms beside a slowest value of 204 ms. That is not shown for the full runs.
 The test at first held the last row to 0.5 s too, and all three runs failed by that alone. It now judges the pause only while two holders are awake at home.
 
+The test was later run at `78350ae1` and `86096063` in turn, on such a VM, and passed all four times. The slowest values were these, in ms, for favoured homes and the crowd:
+
+| Build | Seed | The servers die | Without them |
+|---|---|---|---|
+| `78350ae1` | 60041215 | 1,840; 3,171 | 770; 810 |
+| `86096063` | 624346880 | 2,570; 4,631 | 1,072; 1,195 |
+| `78350ae1` | 977791939 | 2,232; 4,108 | 945; 1,023 |
+| `86096063` | 771967341 | 1,680; 4,573 | 579; 587 |
+
+In the other phases the slowest took 35 ms under the first, and 103 under the second. The co-op's core was 79 to 81% busy in the last phase of all four, and favoured homes again waited nearly as long as the crowd.
+**That phase still misses 0.5 s, and is untraced.** These runs did not record the holder's collections, which `GODEBUG=gctrace=1 bodylab coop --keep` writes to `coop.log`.
+
 The co-op's memory peaked at 811, 918 and 870 KiB a home.
 Memory is that of both processes, without the kernel's buffers. A phone that is a member and is out [costs the relay more](../docs/scaling.md#other-parts).
