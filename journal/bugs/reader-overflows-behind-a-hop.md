@@ -34,6 +34,6 @@ That fix, commit "Follow a backlog through the broker to the outputs behind it",
 - **Room that came and went.** By reading, a moment with room to lend made the broker forget that values on their way were a backlog, and what a reader borrowed in that moment was taken back later.
   An output now counts its values as a backlog for as long as relayed ones can look new, and a reader's loan counts as one whenever it is.
 
-After both, the older test passed 95 loaded runs, and the new one all 11.
+After both, the older test passed 95 loaded runs, and the new one 4, besides 11 with only the second fix.
 
 **A mistake.** Three trials seemed to refute the first cause. They had run a test binary from before the change, which is also its own host.
