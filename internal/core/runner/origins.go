@@ -19,6 +19,8 @@ type origins struct {
 	// forks is nil if the inlet may be used meanwhile.
 	forks *record.Forks
 	limit record.Origin
+	// backlog, unless it is zero, is the next value of the unit's other inlets. The limit may be earlier, and tell no time.
+	backlog record.Origin
 	// presents, unless it is zero, is the time of present values that must come between. A passing value is within any limit.
 	presents int64
 	// clock is the unit's, as of the values that were skipped.
@@ -32,6 +34,9 @@ type origins struct {
 func (in *inlet) origins(limit record.Origin) origins {
 	o := origins{runs: in.window.runs.From(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, forks: &in.forks, limit: limit, clock: in.unit.clock}
 	o.bodyClock, o.unties, o.reties = &in.unit.runner.Clock, in.unties, in.reties
+	if waiting := in.unit.waiting; len(waiting) > 1 && waiting[0] == in {
+		o.backlog = waiting[1].head
+	}
 	if in.hasGaps() {
 		o.gaps = new(in.gaps())
 	}
@@ -52,7 +57,11 @@ func (o *origins) peek() (origin record.Origin, count uint64) {
 	branch, count := o.branches.At(o.next)
 	origin, count = o.runs[0].After(o.next-o.runs[0].First), min(count, o.last+1-o.next)
 	o.forks.Follow(&origin, branch)
-	if origin.Now = max(stall.NowBefore(&origin, &o.limit, o.bodyClock), o.clock); len(o.runs) > 1 {
+	now := stall.NowBefore(&origin, &o.limit, o.bodyClock)
+	if now > origin.Time && o.backlog.Time != 0 { // It must see no later time than the unit's choice went by, or a timer would keep it for ever.
+		now = min(now, stall.NowBefore(&origin, &o.backlog, o.bodyClock))
+	}
+	if origin.Now = max(now, o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].First-o.next)
 	}
 	if origin.IsPassing() && o.presents != 0 && origin.Time >= o.presents || o.gaps != nil && !o.gaps.allows(o.next, &origin) {
