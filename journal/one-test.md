@@ -107,11 +107,13 @@ These runs followed [the stricter checks](stricter-checks.md), whose entry has e
 | `paused-source` | 11600001 to 11604000 | `0635169c` | 4: two [gaps in the guard](bugs/timer-with-a-second-source-passes.md), [a timer's age](bugs/pushed-timer-is-too-young.md), and the witness's mistake |
 | `shared-connection` | 11600001 to 11606000 | `0635169c` | 0 |
 | `order` | 11700001 to 11710000 | A draft of `2c562829` | 1, the same timer's age |
-| `paused-source` | From 11700001, stopped early | `c243104b` | 1, the judge's mistake |
+| `paused-source` | From 11700001, stopped early | `c243104b` | 1, the judge's mistake, and one [never ended](bugs/late-value-spins-its-runner.md) |
 | `order` | 11900001 to 11910000 | `fb0d31af` | 0 |
 | `shared-connection` | 11900001 to 11902000 | `fb0d31af` | 1, the judge's mistake |
 | `order` | 12000001 to 12010000 | `ca30eb26` | 0 |
 | `paused-source` | 12000001 to 12002000 | A draft of `c2e961d2` | 0 |
+| `order` | 12100001 to 12110000 | `e3b00a88`, before its rebase | 0 |
+| `paused-source` | 901 to 1400 | The same | 0 |
 
 ## Broken runners
 
