@@ -45,6 +45,18 @@ Those five seeds pass without the mutants. The last mutant is not in the tests. 
 
 Those came from about 8,000 seeds of the story's earlier forms.
 
+## Ten thousand seeds
+
+Seeds 200,001 to 210,000 ran on `85897710`, with 17.6 million saved values. None lost a value or gave a wrong one, and **four failed:**
+
+| Seed | Failure |
+|---|---|
+| 200416, 200629 | A fetch wrote with 32,073 and 28,209 bytes left, where the bound is 32,768. In the first, the disk had had room at a look 0.1 s before, which at this scale is a long time. The second is untraced. |
+| 200817 | The check for secrets found `host2` in a message to the blind holder. It lay amid random bytes, so we take it for chance in what was sealed. |
+| 209196 | A recovery took 6.8 s. Its hosts said that one could lead once it had fetched its backlog, as in [the open bug](bugs/thin-holder-beside-a-remote-one-is-late.md). |
+
+The stricter rule for a blind holder's copy came after that commit, and has had only 130 seeds.
+
 ## On real hosts
 
 `bodylab scale --scenario backlog-edits` takes 1 GiB of random values, for an output and 25 displays, through a deploy that widens them, an expiry and two lost leaders, one of them in the drain. In one run, with five hosts on four cores, all 131,073 values were right and the displays reported theirs as missed. No host took over 152 MiB, and a small value beside them waited at most 123 ms.
