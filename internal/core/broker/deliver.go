@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -62,7 +63,7 @@ func (b *Broker) advance(s *session) bool {
 		if !b.bequeath(s, &it) {
 			b.dropItem(s, &it, commandDropped, stayedAway)
 		}
-	case !b.hasRoom(s, it.qos):
+	case !b.hasRoom(s, it.qos), b.wouldOvertake(s, &it):
 		return false
 	case it.replay != "":
 		if !b.replay(s, &it) {
@@ -85,6 +86,19 @@ func (b *Broker) advance(s *session) bool {
 // after any wait. So it is sent at QoS 1, and never again. See journal/bugs/release-carries-out-expired-command.md.
 func (b *Broker) goesOnce(it *item) bool {
 	return it.commanded && it.qos == 2 && b.facts.View.Version >= brokerlink.RecallsSince
+}
+
+// wouldOvertake reports whether a client would act on an item that goes once before an earlier message that it holds for a release.
+func (b *Broker) wouldOvertake(s *session, it *item) bool {
+	if !b.goesOnce(it) || !slices.Contains(s.stages, sent) {
+		return false
+	}
+	for i, earlier := range s.flight.all() {
+		if s.stages[i] == sent && b.qosOnWire(&earlier) == 2 {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Broker) qosOnWire(it *item) byte {

@@ -92,6 +92,24 @@ func TestACommandAtQoS2NeedsNoReleaseAndNeverComesTwice(t *testing.T) {
 		"and QoS 2 allows no repeat; it may have got them")
 }
 
+// See journal/bugs/command-overtakes-a-held-message.md.
+func TestACommandAtQoS2WaitsForTheReleaseOfEarlierMessages(t *testing.T) {
+	r := newRig(t)
+	lock := r.client(lasting("lock"), filter{Text: "door", QoS: 2})
+	r.client(lasting("phone")).publish(message{Topic: "door", QoS: 2}, "lock")
+	r.settle()
+	r.command(2)
+	held := lock.delivered()
+	if len(held) != 1 || held[0].QoS != 2 {
+		t.Fatalf("before the release, the lock is sent %+v", held)
+	}
+	lock.send(brokerlink.Receive, held[0].Packet, nil)
+	r.settle()
+	if sent := lock.delivered(); len(sent) != 2 || sent[1].QoS != 1 {
+		t.Fatalf("after the release, the lock is sent %+v", sent)
+	}
+}
+
 func TestACommandThatIsTooLargeForItsClientIsQuoted(t *testing.T) {
 	r := newRig(t)
 	lock := r.client(lasting("lock"), filter{Text: "door", QoS: 1})

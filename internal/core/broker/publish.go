@@ -256,7 +256,7 @@ func (b *Broker) offer(s *session, it *item) {
 		}
 	case s.Overflowed:
 		b.overflow(s, it)
-	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && b.mayHaveAtOnce(s) && b.hasMemory(s, it):
+	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && !b.wouldOvertake(s, it) && b.mayHaveAtOnce(s) && b.hasMemory(s, it):
 		b.send(s, it)
 	default:
 		if b.enqueue(s, it); it.expires != (view.Noted{}) && s.waiting.count == 1 {
