@@ -123,6 +123,24 @@ func TestATabForgetsItsTilesWhenSomebodyElseSignsIn(t *testing.T) {
 	})
 }
 
+// "Continue on" opens a tab with this fragment.
+func TestAHandedOverTabForgetsItsTilesWhenSomebodyElseSignsIn(t *testing.T) {
+	onEachDevice(t, lines(`variable "weight" { start = 71 }; tile "weight" { seen_by = ["mum"] }; variable "lamp" { start = false }; tile "lamp" {}`), func(t *testing.T, b *Tab, dir string) {
+		link := HomeLink(t, dir, "--for", "mum")
+		b.Open(link)
+		b.Await("document.querySelector('[data-tile=weight]')")
+		page, _, _ := strings.Cut(link, "#")
+		handed := NewTab(t, b.Ctx)
+		handed.Open(page + "#continue")
+		handed.Await("document.querySelector('[data-tile=weight]')")
+		other := NewTab(t, b.Ctx)
+		other.Open(HomeLink(t, dir, "--for", "kid"))
+		other.Sees(InTile("lamp", ".big"), "Off")
+		handed.Front()
+		handed.Await("document.querySelector('[data-tile=lamp]') && !document.querySelector('[data-tile=weight]')")
+	})
+}
+
 func TestAScreenGetsNoHiddenValueByWayOfTheBroker(t *testing.T) {
 	onEachDevice(t, lines(`variable "code" { start = "" }; tile "code" { seen_by = ["mum"] }; mqtt_out "to_lock" {; from = code; topic = "lock/code";}
 mqtt_in "news" {; topic = "lock/#"; payload = string;}; display "lock" { from = news }

@@ -30,3 +30,5 @@ A second independent tester (a model) found these.
 | A tab that mum had left open kept her hidden tiles after a child signed in from another. | The page fetches its tiles again only after a deploy. | A new sign-in reloads the other tabs (`TestATabForgetsItsTilesWhenSomebodyElseSignsIn`). |
 
 **Tests.** `TestWhyShowsNoHiddenValueThroughATwin`, `TestAScreenGetsNoFailureThatCouldQuoteWhatIsHiddenFromIt` and `TestATileThatOnlySendsExplainsNothingElse` failed before.
+
+Another independent tester (a model) found that a tab which "Continue on" had opened still kept its tiles when somebody else signed in. Its sign-in returned before it began to listen for that, and now both ways end alike. `TestAHandedOverTabForgetsItsTilesWhenSomebodyElseSignsIn` failed before.

@@ -78,16 +78,19 @@ export async function signIn() {
   addEventListener("hashchange", () => location.reload());
   const pass = location.hash.slice(1);
   if (pass) history.replaceState(null, "", location.pathname + location.search);
-  if (pass === handOver) return takeOver();
-  // A link that is opened twice leaves the first sign-in alone, and a new link replaces it.
+  await (pass === handOver ? takeOver() : follow(pass));
+  signedInAs = localStorage.getItem(slot);
+  // Somebody else may sign in from another tab, and must not find this one's tiles.
+  addEventListener("storage", ({ key, newValue }) => key === slot && newValue && location.reload());
+}
+
+// A link that is opened twice leaves the first sign-in alone, and a new link replaces it.
+async function follow(pass) {
   const old = localStorage.getItem(slot);
   const failure = pass && !(old && pass === localStorage.getItem(passSlot)) ? await trade(pass, old) : "";
   if (failure && !old) throw new SignedOut(failure);
   if (failure) localStorage.setItem(failureSlot, failure);
   await askAboutFailedLink();
-  signedInAs = localStorage.getItem(slot);
-  // Somebody else may sign in from another tab, and must not find this one's tiles.
-  addEventListener("storage", ({ key, newValue }) => key === slot && newValue && location.reload());
 }
 
 // trade returns why it has not signed the browser in, or nothing.
