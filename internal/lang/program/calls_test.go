@@ -26,7 +26,7 @@ func TestAProgramSaysWhichInnerRecordHasACallsOwnID(t *testing.T) {
 		to(`{ about = { call = lower(value["quoted"]) } }`):                        "",
 		to(`{ about = { call = "none" }, order = value }`):                         "order",
 		to(`{ about = { call = "of ${value.call}" }, order = value }`):             "order",
-		to("{ order = value, sign = tomap({ a = value.quoted })[\"e\u0301\"] }"):              "order",
+		to("{ order = value, sign = tomap({ a = value.quoted })[\"e\u0301\"] }"):   "order",
 		to("{ about = { call = { \"e\u0301\" = value.quoted }[\"e\u0301\"] } }"):   "",
 		to(`{ order = merge(value, { seats = 1 }) }`):                              "order",
 		to(`{ about = merge(value, { call = value.quoted }) }`):                    "",
