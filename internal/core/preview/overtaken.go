@@ -39,7 +39,7 @@ func overtaken(e *earlier, k *judge.Carry) map[int]string {
 			changed[old] = "earlier values that are still on their way to it by a connection that goes"
 		case before.Edge == shape.Effect && coming && saysOther(g, k, c) || isRewritten(k, c) || e.rewiring.hasOtherSlots(g, k, old, c):
 			changed[old] = "the meaning of earlier values that are still on their way to it, which its new form would judge"
-		case e.isFed(old, owes) && handover.Differs(before, &k.Graph.Components[c], k.Edit):
+		case e.isFed(old, owes) && handover.Edited(before, &k.Graph.Components[c], k.Edit):
 			changed[old] = "earlier messages that the program has yet to publish to it"
 		}
 	}

@@ -110,6 +110,26 @@ func TestADeployFollowsWaitingValuesThroughTheBodysBroker(t *testing.T) {
 	}
 }
 
+func TestADeployAsksBeforeItEditsABlockAtTheBodysBrokerAheadOfWaitingValues(t *testing.T) {
+	t.Parallel()
+	source := fmt.Sprintf(scene, "far") + hearsScene
+	for name, c := range map[string]struct{ before, after, asked string }{
+		"a payload":        {`${value}";`, `${value}"; payload = 0 - value;`, "say"},
+		"retain":           {`${value}";`, `${value}"; retain = true;`, "say"},
+		"a topic":          {`${value}";`, `${value + 1}";`, "say"},
+		"a path":           {"payload = int;", `payload = int; path = ["b"];`, "hear"},
+		"a further source": {`from = far; topic`, `from = [far, side]; topic`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := source + `; input "side" { type = int }`
+			o := newOwner(t, source)
+			o.sleep("far")
+			o.tellLater("in", "1")
+			o.asks(strings.Replace(source, c.before, c.after, 1), c.asked)
+		})
+	}
+}
+
 func TestADryRunNamesAnEffectThatActsThroughTheBodysBroker(t *testing.T) {
 	t.Parallel()
 	o := newOwner(t, fmt.Sprintf(scene, "far")+hearsScene)

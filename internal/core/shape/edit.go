@@ -81,7 +81,7 @@ type StateEdit struct {
 	Recast bool `json:"recast,omitempty"`
 	// Same is set if the component's Config differs only in the names of its sources.
 	Same bool `json:"same,omitempty"`
-	// Rewritten is set if an Inner component may give other results for the same values.
+	// Rewritten is set if a component with a Sense may give other results for the same values.
 	Rewritten bool `json:"rewritten,omitempty" since:"7"`
 	// Grown is set if the types of a device's inbox or outbox change along with the language, which is no edit.
 	Grown bool `json:"grown,omitempty"`

@@ -94,7 +94,7 @@ type Component struct {
 	Config string `json:"config,omitempty"`
 	// Gist, if it is set, is Config without needs and a variable's start, which change nothing that a kept component has emitted.
 	Gist string `json:"gist,omitempty" since:"5"`
-	// Sense fingerprints the expressions and constants of an Inner component, without its connections, types and needs.
+	// Sense fingerprints the expressions and constants of an Inner component or an effect at the Body's broker, without its connections, types and needs.
 	Sense string `json:"sense,omitempty" since:"7"`
 
 	// RenamedFrom and Migrate are the attributes of those names, and Start fingerprints the first state.

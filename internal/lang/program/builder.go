@@ -131,7 +131,7 @@ func (b *builder) describe(processor component.Processor) {
 		if gist := sum(b.config.gist, nil); gist != b.d.Config && anywhere && b.language >= gistSince {
 			b.d.Gist = gist
 		}
-		if b.d.Edge == shape.Inner && b.language >= senseSince {
+		if publishes := b.d.Edge == shape.Effect && b.d.Broker != nil; (b.d.Edge == shape.Inner || publishes) && b.language >= senseSince {
 			b.d.Sense = digest(b.config.sense)
 		}
 	}
