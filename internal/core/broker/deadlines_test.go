@@ -237,7 +237,7 @@ func TestACleanSessionAtQoS2GetsWhatSharedTheLinkWithARecalledCommand(t *testing
 	lock := r.client(h, door)
 	r.client(hello{Client: "phone"}).publish(message{Topic: "door", QoS: 2}, "ring")
 	r.settle()
-	r.command(2)
+	r.command(1) // One at QoS 2 would wait for the release.
 	lock.lapse(lock.delivered()[1], brokerlink.Recalled)
 	lock.reset()
 	r.wait(time.Second)
