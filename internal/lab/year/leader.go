@@ -24,7 +24,12 @@ func (b *body) step() {
 		updates := b.steward.Sleepers(f)
 		for _, update := range updates {
 			m := b.view.MemberByName(update.Name)
-			m.Sleeper, m.Wakeful = *update.Sleeper, m.Wakeful || !*update.Sleeper
+			if update.Sleeper != nil {
+				m.Sleeper, m.Wakeful = *update.Sleeper, m.Wakeful || !*update.Sleeper
+			}
+			if update.Dozes != nil {
+				m.Dozes = *update.Dozes
+			}
 		}
 		if len(updates) > 0 {
 			continue
