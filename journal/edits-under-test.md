@@ -62,6 +62,8 @@ Eight faults of `78350ae1` are among the simulator's mutants. These are the firs
 | A dry run ignores the broker | 1633 |
 | A present value sees its reader's time | 172 |
 
+Once swapped fields were drawn too, seeds 1 to 3,000 caught neither the second deploy nor the reader's time. Seeds 6866 and 8150 catch the first and 5931 and 7329 the second, and all four pass without a mutant. So the search for this story's mutants now goes on to seed 15,000.
+
 **What we first missed.** With all sorts of edit equally likely and no new inputs, 3,000 seeds caught neither the second deploy nor the broker.
 
 ## Data of earlier releases

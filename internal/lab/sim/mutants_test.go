@@ -220,6 +220,9 @@ func TestMutants(t *testing.T) {
 			if slices.Contains([]string{OrderStory, SharedStory, PausedStory, EditStory}, mutant.story) { // Only one program in a hundred or so meets some of these, and the first failure is enough.
 				seeds, most = 15*seeds, "1"
 			}
+			if mutant.story == EditStory { // Two of these show in only one seed of about 3,000.
+				seeds *= 5
+			}
 			t.Log("caught by ", firstCatch(t, program, "sim", "--story", mutant.story, "--seeds", fmt.Sprint("1-", seeds), "--max-failures", most))
 		})
 	}
