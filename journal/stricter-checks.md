@@ -56,3 +56,18 @@ We traced each. None of them needed a change of the product.
 | `order` 1667 | A timer passed what waited for an input without a host, as the manual allows. The judge had traced that back to a `watchdog`'s first timer, and not to its input. |
 | `order` 11705837, once its births were right | A timer went before a value whose own timer had taken another value's place. |
 | `paused-source` 4791 | A late value saw a time at which the timer was due, which so had to go first. |
+
+## What a later review left open
+
+An independent reviewer (a model) read the later changes of tests and judges, and ran nothing. It judged these less strict than what they replaced. Each still needs a form that is as strict.
+
+| Commit | What it lets pass |
+|---|---|
+| `54244f0b` | `isCutOff` excuses any component with one source, where only a `watchdog` needs it. |
+| `c2e961d2` | Any skipped ancestor exempts a pair at a join that is not strict, whatever skipped it. |
+| `fb0d31af` | An idle block on a running host counts as one that has not run, so an unrelated pause excuses it. |
+| `adf93b84` | One case of time without a service allows 1,200 ms, a margin for each of its two outages, in place of 600. |
+| `045d9f80` | A test of repeats gained an earlier connection, and so no longer covers a first one. |
+| `005c2c7d` | All mutants of edits get 15,000 seeds in place of 3,000, though two need them. The story should draw their shapes more often. |
+
+It also asked for the unkeyed `debounce` that `9be2658c` replaced by a keyed one.

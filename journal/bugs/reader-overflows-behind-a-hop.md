@@ -37,3 +37,5 @@ That fix, commit "Follow a backlog through the broker to the outputs behind it",
 After both, the older test passed 95 loaded runs, and the new one 4, besides 11 with only the second fix.
 
 **A mistake.** Three trials seemed to refute the first cause. They had run a test binary from before the change, which is also its own host.
+
+**Leads.** An independent reviewer (a model) read the fix and saw two risks, which nobody has tried. In a loop through the broker, each message renews `relayedUntil`, so live traffic might count as a backlog for good, and a slow subscriber could then fill the Body. And `hasBacklog` is now set even while there is room, so one old message might keep a slow reader's loan from being taken back.
