@@ -36,8 +36,9 @@ func passEach(to io.Writer, from io.Reader, see func(*packets.ControlPacket)) {
 }
 
 // amidRequests returns an address of the broker. Before each request about b/c or b/+ gets there, and so after the answer to the last, step is called.
-// If that returns false, the connection breaks instead.
-func amidRequests(t *testing.T, broker *testbroker.Broker, step func() bool) string {
+// If that returns false, the connection breaks instead. idle reports whether all connections have ended, so that no request is still on its way.
+func amidRequests(t *testing.T, broker *testbroker.Broker, step func() bool) (url string, idle func() bool) {
+	var open atomic.Int64
 	door, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { door.Close() })
@@ -48,7 +49,9 @@ func amidRequests(t *testing.T, broker *testbroker.Broker, step func() bool) str
 				return
 			}
 			go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+			open.Add(1)
 			go func() {
+				defer open.Add(-1)
 				defer far.Close()
 				passEach(far, near, func(p *packets.ControlPacket) {
 					var filters []string
@@ -67,7 +70,7 @@ func amidRequests(t *testing.T, broker *testbroker.Broker, step func() bool) str
 			}()
 		}
 	}()
-	return "mqtt://" + door.Addr().String()
+	return "mqtt://" + door.Addr().String(), func() bool { return open.Load() == 0 }
 }
 
 // Equal messages come between every two requests, so only their number shows a loss or a copy.
@@ -80,7 +83,7 @@ func TestAnEditBetweenOverlappingTopicsMissesNothingAtMosquitto(t *testing.T) {
 			var editing atomic.Bool
 			var steps atomic.Int64
 			var stepping sync.Mutex
-			url := amidRequests(t, broker, func() bool {
+			url, idle := amidRequests(t, broker, func() bool {
 				stepping.Lock()
 				defer stepping.Unlock()
 				if editing.Load() {
@@ -95,6 +98,7 @@ func TestAnEditBetweenOverlappingTopicsMissesNothingAtMosquitto(t *testing.T) {
 			saveUntilMarked(s, `"Options":"live"`)
 			for i, filter := range []string{"b/+", "b/c", "b/#", "b/+"} {
 				s.Stop()
+				s.Eventually("its last request", idle)
 				editing.Store(true)
 				s = s.Edited(intInput, url, fmt.Sprintf(`"a", %q`, filter)).Start()
 				saveUntilMarked(s, fmt.Sprintf(`"Filters":["a",%q]`, filter))
@@ -124,10 +128,11 @@ func TestASpliceThatIsCutShortDeliversItsQueueOnce(t *testing.T) {
 			broker := testbroker.Start(t)
 			var editing atomic.Bool
 			var steps atomic.Int64
-			url := amidRequests(t, broker, func() bool { return !editing.Load() || steps.Add(1) != cutAt })
+			url, idle := amidRequests(t, broker, func() bool { return !editing.Load() || steps.Add(1) != cutAt })
 			s := listen(t, broker, url, `"b/c"`)
 			saveUntilMarked(s, `"Options":"live"`)
 			s.Stop()
+			s.Eventually("its last request", idle)
 			editing.Store(true)
 			edited := s.Edited(intInput, url, `"a", "b/+"`)
 			s = edited.Start()
@@ -190,7 +195,7 @@ func TestAnEditBetweenOverlappingTopicsMissesNothingAtAnotherBroker(t *testing.T
 	broker := testbroker.Start(t)
 	var editing atomic.Bool
 	var steps atomic.Int64
-	url := amidRequests(t, broker, func() bool {
+	url, idle := amidRequests(t, broker, func() bool {
 		if editing.Load() && steps.Add(1) == 2 {
 			broker.Publish("b/c", "1", false)
 		}
@@ -200,6 +205,7 @@ func TestAnEditBetweenOverlappingTopicsMissesNothingAtAnotherBroker(t *testing.T
 	s := rig.New(t, input, url, "b/c").Start()
 	s.SaveUntil("0")
 	s.Stop()
+	s.Eventually("its last request", idle)
 	editing.Store(true)
 	s = s.Edited(strings.Replace(input, `"a", %q`, `%q`, 1), url, "b/+").Start()
 	saveUntilMarked(s, `"Filters":["b/+"]`)
