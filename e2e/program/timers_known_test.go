@@ -3,6 +3,7 @@ package program
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // deadlines is a script that emits, a second after each value, the time at which its timer was due.
@@ -21,8 +21,8 @@ const deadlines = `script %q {; from = s; key = value; start = { until = null };
 // See journal/bugs/deploy-misorders-timers.md. Its trigger is not known exactly, so this deploys until the bug shows.
 func TestTimersOfTwoHostsKeepTheirOrderThroughAnUnrelatedDeploy(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "came after a later one") {
-		return
+	if os.Getenv("BODYLINE_SHOW_BUG") != t.Name() {
+		t.Skip("an open bug, which does not show in every run; set BODYLINE_SHOW_BUG to this test's name")
 	}
 	source := fmt.Sprintf(deadlines, "far", "attic") + fmt.Sprintf(deadlines, "near", "storage") + `input "n" { type = int };
 		map "s" {; from = n; to = value;}; map "at_once" {; from = s; to = { timer = false, due = now };}; variable "on" { start = true };

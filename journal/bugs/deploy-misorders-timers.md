@@ -16,4 +16,4 @@
 The tester's guess is that `isOverdue` lets a value go first whose `Now` is before its `Time`, and that the timers are then tied behind it by block. But a saved value has one time for both, so that needs something which has moved its turn.
 No fix has been tried.
 
-**Test.** `TestTimersOfTwoHostsKeepTheirOrderThroughAnUnrelatedDeploy` is marked. It cannot force the trigger, and so deploys for up to four minutes until the bug shows.
+**Test.** `TestTimersOfTwoHostsKeepTheirOrderThroughAnUnrelatedDeploy` cannot force the trigger, and so deploys for up to four minutes until the bug shows. It failed within 23 s in four runs of four on a busy machine, but within 30 s in only one of six on a quiet one. A marked test must fail every time, so this one runs only if `BODYLINE_SHOW_BUG` has its name.

@@ -29,6 +29,7 @@ One case could still double a message: the broker restarts and forgets them just
 `TestEditsAmidRunsOfEqualMessagesMissAndDoubleNone` passed 60 edits at each of Mosquitto 2.0.11 and 2.1.2, with 6,651 messages in all. Tests that had required the listed gap at Mosquitto now require that there is none, or use MQTT 3.1.1.
 
 The first of these once lacked a message at QoS 0. Its proxy had passed on a last request of the stopped input, and so published while nothing was connected. With that request held for 15 ms, 7 of 20 runs failed so. The tests now wait for the proxy's connections to end before an edit, and none of 20 did.
+The second once published its last message within the gap that it expects to be listed, since the filters are saved before that gap. It now waits for the end of the second try.
 
 ## Still open
 

@@ -151,7 +151,7 @@ func TestAHolderWithTheLongestLogPassesItOnBeforeItHasItsSegments(t *testing.T) 
 
 // journal/bugs/thin-holder-beside-a-remote-one-is-late.md
 func TestAHolderWithTheLongestLogPassesItOnBesideARemoteHolder(t *testing.T) {
-	if known.Bug(t, "for the holder that has the backlog to lead") {
+	if unlessShort(t); known.Bug(t, "for the holder that has the backlog to lead") {
 		return
 	}
 	missABacklog(t, func(w *world, back, other *machine, on heal) {

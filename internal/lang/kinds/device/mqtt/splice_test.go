@@ -140,7 +140,11 @@ func TestASpliceThatIsCutShortDeliversItsQueueOnce(t *testing.T) {
 			s.Stop()
 			broker.Burst("b/c", 1, 3)
 			s = edited.Start()
-			saveUntilMarked(s, `"Filters":["a","b/+"]`)
+			s.Eventually("the end of the second try", func() bool { // Its filters are saved before its gap.
+				s.Save(len(s.Readings))
+				mark, _ := s.Bookmark(t.Context())
+				return strings.Contains(mark, `"Filters":["a","b/+"]`) && !strings.Contains(mark, `"Spliced":true`)
+			})
 			broker.Publish("b/c", "4", false)
 			s.SaveUntil("4")
 			delivered := slices.DeleteFunc(slices.Clone(s.Emitted), func(text string) bool { return strings.HasSuffix(text, "may be a copy") })
