@@ -26,6 +26,7 @@ Each of these was seen, and its cause was never shown. None has a test. Most hav
 - Of 900 seeds of `TestAHolderWithAVerySlowDiskLetsAnotherLead`, 349, 502 and 759 need a second election. Seed 221 of `TestAnOverfullBodyDrainsThroughDelays` [takes over a minute](bugs/timer-ahead-at-a-gate.md#in-a-body-that-stays-full).
 - `TestARunningHostThatJoinsAgainServesMQTT` failed once in about 70 runs.
 - Under heavy load, `TestAHastyMessageCountsIfItsHostsDiskHadTheClientsLastConnection` timed out once.
+- In `TestAHomeBehindItsRouterIsReachedThroughRelays`, `coop add` once reached a home through neither relay. The second said that the host was not connected, though it had been 7 s before. That did not recur in 64 runs.
 - On one build, seed 1892 of the simulator's `chaos` recovered in 5.4 s.
 
 [The known issues](../docs/known-issues.md#unexplained-events) sum up those that may have broken a promise.
